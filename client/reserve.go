@@ -113,6 +113,10 @@ type Reservation struct {
 	Verdict protocol.Verdict
 	// Certificate is the verified proof of the verdict, and is there whenever a verdict is.
 	Certificate *protocol.Proof
+	// Since is the cycle that was open when it was locked. It is 0 until then, and for one that ended before protocol version 4.
+	Since uint64
+	// IDUsed says that it is Unknown for good, since the caller has used this id of its own for another request.
+	IDUsed bool
 }
 
 // Reservation describes the reservation that a member made under an id, to that
@@ -124,7 +128,7 @@ func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservatio
 	p := poll[Reservation]{
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: believed(protocol.Council),
 		same: func(a, b Reservation) bool {
-			return a.State == b.State && a.Request == b.Request && a.Verdict == b.Verdict
+			return a.State == b.State && a.Request == b.Request && a.Verdict == b.Verdict && a.Since == b.Since && a.IDUsed == b.IDUsed
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Reservation], error) {
 			authToken, err := h.authToken(n)
@@ -135,12 +139,16 @@ func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservatio
 			if err != nil {
 				return nil, err
 			}
-			r := Reservation{State: stateOf(pb.GetReservationResponse_State_name, int32(m.State)), Request: api.ToRequest(m.Request)}
+			r := Reservation{State: stateOf(pb.GetReservationResponse_State_name, int32(m.State)), Request: api.ToRequest(m.Request), Since: m.SinceCycle, IDUsed: m.IdUsed}
 			r.Verdict, r.Certificate, err = h.client.checkVerdict(h.client.Network().ReservationDigest(&r.Request), m.Verdict, m.Certificate)
 			if err != nil {
 				return nil, falsify(err)
 			}
-			return []ballot[Reservation]{{value: r, need: needFor(r.State), partial: r.Verdict != 0 && r.Certificate == nil}}, nil
+			need := needFor(r.State)
+			if r.IDUsed {
+				need = believed(protocol.Council)
+			}
+			return []ballot[Reservation]{{value: r, need: need, partial: r.Verdict != 0 && r.Certificate == nil}}, nil
 		},
 	}
 	got, err := p.run(ctx)

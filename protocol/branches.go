@@ -138,6 +138,9 @@ func (n *Network) AnswersEarlySides() bool { return n.ProtocolVersion() >= 4 }
 // TellsWhenReservationsDiffer reports whether a beneficiary that names another amount or asset in a draw or a release is told so, and not that there is no such reservation.
 func (n *Network) TellsWhenReservationsDiffer() bool { return n.ProtocolVersion() >= 4 }
 
+// DatesReservations reports whether the council remembers, of a reservation that has ended, the cycle in which it was locked.
+func (n *Network) DatesReservations() bool { return n.ProtocolVersion() >= 4 }
+
 // GrantsAllowances reports whether a mandate can sign its time and a cap on its allowance. An outage then adds to that allowance, and no new trade is queued.
 func (n *Network) GrantsAllowances() bool { return n.ProtocolVersion() >= 4 }
 

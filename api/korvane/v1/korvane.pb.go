@@ -2714,7 +2714,11 @@ type GetReservationResponse struct {
 	Request *ReservationRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Verdict Verdict                      `protobuf:"varint,3,opt,name=verdict,proto3,enum=korvane.v1.Verdict" json:"verdict,omitempty"`
 	// Proves the verdict on the digest of the request with its signature. It is absent while this node lacks five signatures.
-	Certificate   *Proof `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate *Proof `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The cycle that was open when it was locked. It is 0 until then, and for one that ended before protocol version 4.
+	SinceCycle uint64 `protobuf:"varint,5,opt,name=since_cycle,json=sinceCycle,proto3" json:"since_cycle,omitempty"`
+	// The state is unknown because the caller has used this id of its own for another request, such as one that takes back a reservation.
+	IdUsed        bool `protobuf:"varint,6,opt,name=id_used,json=idUsed,proto3" json:"id_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2775,6 +2779,20 @@ func (x *GetReservationResponse) GetCertificate() *Proof {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *GetReservationResponse) GetSinceCycle() uint64 {
+	if x != nil {
+		return x.SinceCycle
+	}
+	return 0
+}
+
+func (x *GetReservationResponse) GetIdUsed() bool {
+	if x != nil {
+		return x.IdUsed
+	}
+	return false
 }
 
 // Reservations are listed in the order in which their makers became members, and then by id.
@@ -3243,9 +3261,11 @@ func (x *PlaceOrdersResponse) GetResults() []*Result {
 }
 
 type GetOrdersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Ids   []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Say when each was applied.
+	WithTimes     bool `protobuf:"varint,3,opt,name=with_times,json=withTimes,proto3" json:"with_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3292,6 +3312,13 @@ func (x *GetOrdersRequest) GetIds() []string {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *GetOrdersRequest) GetWithTimes() bool {
+	if x != nil {
+		return x.WithTimes
+	}
+	return false
 }
 
 type GetOrdersResponse struct {
@@ -3345,7 +3372,11 @@ type OrderStatus struct {
 	State  OrderStatus_State      `protobuf:"varint,1,opt,name=state,proto3,enum=korvane.v1.OrderStatus_State" json:"state,omitempty"`
 	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// The digest that was signed, once it is decided.
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If with_times asks: when it was applied, in Unix milliseconds, once the replicas have agreed on that. Otherwise it is 0.
+	AppliedMs int64 `protobuf:"varint,4,opt,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
+	// Only lost replicas knew the time, and applied_ms is that of their recovery.
+	TimeLost      bool `protobuf:"varint,5,opt,name=time_lost,json=timeLost,proto3" json:"time_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3399,6 +3430,20 @@ func (x *OrderStatus) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *OrderStatus) GetAppliedMs() int64 {
+	if x != nil {
+		return x.AppliedMs
+	}
+	return 0
+}
+
+func (x *OrderStatus) GetTimeLost() bool {
+	if x != nil {
+		return x.TimeLost
+	}
+	return false
 }
 
 // A ledger's version is a height of its log, so all its replicas agree on what
@@ -4612,12 +4657,15 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x15GetReservationRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x97\x03\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xd1\x03\n" +
 	"\x16GetReservationResponse\x12>\n" +
 	"\x05state\x18\x01 \x01(\x0e2(.korvane.v1.GetReservationResponse.StateR\x05state\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.korvane.v1.ReservationRequestR\arequest\x12-\n" +
 	"\averdict\x18\x03 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x123\n" +
-	"\vcertificate\x18\x04 \x01(\v2\x11.korvane.v1.ProofR\vcertificate\"\x9e\x01\n" +
+	"\vcertificate\x18\x04 \x01(\v2\x11.korvane.v1.ProofR\vcertificate\x12\x1f\n" +
+	"\vsince_cycle\x18\x05 \x01(\x04R\n" +
+	"sinceCycle\x12\x17\n" +
+	"\aid_used\x18\x06 \x01(\bR\x06idUsed\"\x9e\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
@@ -4665,16 +4713,21 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12)\n" +
 	"\x06orders\x18\x02 \x03(\v2\x11.korvane.v1.OrderR\x06orders\"C\n" +
 	"\x13PlaceOrdersResponse\x12,\n" +
-	"\aresults\x18\x01 \x03(\v2\x12.korvane.v1.ResultR\aresults\"J\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.korvane.v1.ResultR\aresults\"i\n" +
 	"\x10GetOrdersRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\"H\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x1d\n" +
+	"\n" +
+	"with_times\x18\x03 \x01(\bR\twithTimes\"H\n" +
 	"\x11GetOrdersResponse\x123\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x17.korvane.v1.OrderStatusR\bstatuses\"\xdf\x01\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x17.korvane.v1.OrderStatusR\bstatuses\"\x9b\x02\n" +
 	"\vOrderStatus\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.korvane.v1.OrderStatus.StateR\x05state\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.korvane.v1.ResultR\x06result\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"W\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"applied_ms\x18\x04 \x01(\x03R\tappliedMs\x12\x1b\n" +
+	"\ttime_lost\x18\x05 \x01(\bR\btimeLost\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +

@@ -68,6 +68,14 @@ func (l *Ledger) Decided(signer, id string) (Answer, protocol.Hash, bool) {
 	return d.Answer, d.digest, ok
 }
 
+// TimeOfAnswer returns when a ledger transaction was applied. It is zero for a refusal, and until the replicas have agreed on the time.
+func (l *Ledger) TimeOfAnswer(a Answer) Time {
+	if a.Reason != protocol.OK {
+		return Time{}
+	}
+	return TimeOf(l.records, a.Version)
+}
+
 // Took reports whether it was this very transaction, with this signature, that was decided under its id.
 func (l *Ledger) Took(o *protocol.Transaction) bool {
 	d, ok := machine.Lookup(l.records, transactionKey(o), readDecided)

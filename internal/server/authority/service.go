@@ -158,18 +158,18 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	at := s.viewReservations(func(c *council.Council) {
 		r = c.Reservations().Reservation(request.Member, request.Id)
 		if c.Withholds(r.Instruction) { // Its certificate travels with a lock that is still being netted, or waits behind other releases.
-			r = reservation.Reservation{Stage: reservation.Held, Request: r.Request}
+			r = reservation.Reservation{Stage: reservation.Held, Request: r.Request, Since: r.Since}
 		}
 	})
 	if err := apiserver.AnswerFrom(ctx, at); err != nil {
 		return nil, err
 	}
 	if caller := request.Pass.Member; caller != r.Request.Member && caller != r.Request.Beneficiary {
-		return &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN}, nil
+		return &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN, IdUsed: r.IDUsed && caller == request.Member}, nil
 	}
 	certificate := protocol.Certificate{Digest: s.node.Net().ReservationDigest(&r.Request), Verdict: r.Verdict}
 	return &pb.GetReservationResponse{
-		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request),
+		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request), SinceCycle: r.Since,
 		Verdict: pb.Verdict(r.Verdict), Certificate: s.certifier.prove(ctx, request.Pass.Member, r.Instruction, certificate),
 	}, nil
 }

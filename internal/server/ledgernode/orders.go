@@ -28,7 +28,7 @@ func (s *service) GetOrders(ctx context.Context, request *pb.GetOrdersRequest) (
 				return
 			}
 			for _, id := range ids {
-				response.Statuses = append(response.Statuses, orderStatus(l, request.Pass.Member, id))
+				response.Statuses = append(response.Statuses, orderStatus(l, request.Pass.Member, id, request.WithTimes))
 			}
 			refusal = apiserver.AnswerFrom(ctx, s.counts(l))
 		}
@@ -42,9 +42,13 @@ func (s *service) GetOrders(ctx context.Context, request *pb.GetOrdersRequest) (
 	return response, nil
 }
 
-func orderStatus(l *ledger.Ledger, signer, id string) *pb.OrderStatus {
+func orderStatus(l *ledger.Ledger, signer, id string, withTime bool) *pb.OrderStatus {
 	if answer, digest, ok := l.Decided(signer, id); ok {
-		return &pb.OrderStatus{State: pb.OrderStatus_STATE_DECIDED, Result: resultOf(answer), Digest: digest[:]}
+		var applied ledger.Time
+		if withTime {
+			applied = l.TimeOfAnswer(answer)
+		}
+		return &pb.OrderStatus{State: pb.OrderStatus_STATE_DECIDED, Result: resultOf(answer), Digest: digest[:], AppliedMs: applied.UnixMS, TimeLost: applied.Lost}
 	}
 	if l.Waiting(&protocol.Transaction{From: signer, ID: id}) {
 		return &pb.OrderStatus{State: pb.OrderStatus_STATE_WAITING}

@@ -172,7 +172,11 @@ func (d Desk) end(digest protocol.Hash, verdict protocol.Verdict, instruction ui
 	h.Ending = true
 	d.held.add(digest, &h)
 	key := requestKey{signer: d.net().MemberName(h.Account.Member()), id: h.ID}
-	d.records.Put(key.record(keyEnding), link.InstructionSlot(h.Account.Asset().Ledger(), instruction).Append([]byte{byte(verdict)}))
+	ending := link.InstructionSlot(h.Account.Asset().Ledger(), instruction).Append([]byte{byte(verdict)})
+	if d.net().DatesReservations() {
+		ending = wire.AppendUint(ending, h.Since)
+	}
+	d.records.Put(key.record(keyEnding), ending)
 	receiver := h.Account
 	if verdict == protocol.Commit {
 		receiver = protocol.AccountOf(h.Beneficiary, h.Account.Asset())
@@ -316,6 +320,10 @@ type Reservation struct {
 	Verdict protocol.Verdict // zero until it has a certificate
 	// Instruction is the one that carries the certificate.
 	Instruction protocol.Slot
+	// Since is the cycle that was open when it was locked. It is 0 until then, and for one that ended before version 4.
+	Since uint64
+	// IDUsed says that the stage is Unknown because another kind of request has the id.
+	IDUsed bool
 }
 
 // Reservation describes the reservation that a member made under an id.
@@ -324,23 +332,22 @@ func (d Desk) Reservation(member, id string) Reservation {
 	a, open, ok := d.lookup(key)
 	switch {
 	case !ok || !a.request.Action.Reserves():
-		return Reservation{Stage: Unknown}
+		return Reservation{Stage: Unknown, IDUsed: ok}
 	case open:
 		return Reservation{Stage: Locking, Request: a.request}
 	case a.reason != protocol.OK:
 		return Reservation{Stage: Refused, Request: a.request}
 	}
-	r, ended := machine.Lookup(d.records, key.record(keyEnding), func(r *wire.Reader) Reservation {
-		return Reservation{
-			Verdict:     protocol.Verdict(r.Byte()),
-			Instruction: protocol.ReadSlot(r),
-		}
-	})
+	r, ended := machine.Lookup(d.records, key.record(keyEnding), readEnding)
 	r.Request = a.request
+	held := d.held.find(d.net().ReservationDigest(&a.request))
+	if held != nil {
+		r.Since = held.Since
+	}
 	switch {
 	case !ended:
 		r.Stage = Held
-	case d.held.find(d.net().ReservationDigest(&a.request)) != nil:
+	case held != nil:
 		r.Stage = Ending
 	case r.Verdict == protocol.Commit:
 		r.Stage = Drawn
@@ -348,4 +355,15 @@ func (d Desk) Reservation(member, id string) Reservation {
 		r.Stage = Released
 	}
 	return r
+}
+
+func readEnding(r *wire.Reader) Reservation {
+	ended := Reservation{
+		Verdict:     protocol.Verdict(r.Byte()),
+		Instruction: protocol.ReadSlot(r),
+	}
+	if r.Len() > 0 {
+		ended.Since = r.Uint()
+	}
+	return ended
 }

@@ -15,7 +15,7 @@ import (
 
 // The first byte of each kind of record. The council's other packages have other bytes.
 const (
-	keyEnding  = 'e' // a reservation: its certificate
+	keyEnding  = 'e' // a reservation: its certificate, and from version 4 the cycle in which it was locked
 	keyRequest = 'q' // a signer and an id: the request, and its answer
 )
 
