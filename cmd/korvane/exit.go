@@ -19,6 +19,7 @@ const (
 	exitForgotten   = 6
 	exitWarning     = 7
 	exitSayWhich    = 8
+	exitAlreadyMade = 9
 	exitInterrupted = 130
 )
 
@@ -36,12 +37,14 @@ func exitCodesTopic() *cobra.Command {
        is overloaded; or a key or a disk may not be destroyed yet.
     4  No answer, and nothing was saved.
     5  Something may have been saved. Send the same again: that never acts twice. On another computer,
-       add the --id, --number, --replaces or --trade-date that the command has named. Once anything has been sent,
+       add the values that the command has named, unless it is a payment. Once anything has been sent,
        every failure ends so, such as output that cannot be written, or the refusal of a whole call with BAD_PASS.
     6  A trade date is forgotten, which is no refusal. Look the trade up in korvane outcomes.
     7  Cycles are settling, but korvane status has a warning.
     8  Nothing was sent, since the line may mean an earlier order or a new one. The earlier one may have been
-       carried out. Add the --id or the --trade-date that the command names, to learn its result.
+       carried out. Add the values that the command names, such as --trade-date, to learn its result.
+    9  A payment without --id has been made before, and was not made again. After a 5, that means that it is paid.
+       To make another, give an --id.
    75  A node has found damage that a restart repairs. Start it again.
    78  A node's seat has gone to other keys. Leave it down.
   130  Interrupted. As with 5, what had been sent may have been saved.`,

@@ -116,50 +116,26 @@ func amountFlags(cmd *cobra.Command, asset *string, amount *uint64) {
 func transactionCommand(kind protocol.TransactionKind, accountFlag, done string, cmd *cobra.Command) *cobra.Command {
 	var c caller
 	var p protocol.Posting
-	var id requestID
+	var id string
 	if kind != protocol.Transfer {
 		c.issues = &p.Asset
 	}
 	cmd.Args = cobra.NoArgs
 	cmd.Flags().StringVar(&p.Member, accountFlag, "", "the member whose account it is")
 	amountFlags(cmd, &p.Asset, &p.Amount)
-	id.flag(cmd)
+	c.paymentID(cmd, &id)
 	var back bool
 	if kind != protocol.Mint {
 		takeBackFlag(cmd, &back)
 	}
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
-		if err := c.recall(nil); err != nil {
-			return err
-		}
-		chosen, err := id.choose(&c)
-		if err != nil {
-			return err
-		}
-		o := protocol.Transaction{Ledger: protocol.LedgerOf(p.Asset), Kind: kind, ID: chosen, From: c.member, Postings: []protocol.Posting{p}}
-		err = c.settleMeaning(ctx, payment{id: chosen, asset: p.Asset, arrived: func(ctx context.Context) (bool, error) {
-			statuses, err := c.Transactions(ctx, o.Ledger, chosen)
-			return statuses[0].State != client.Unknown, err
-		}})
-		if err != nil {
-			return err
-		}
+		o := protocol.Transaction{Ledger: protocol.LedgerOf(p.Asset), Kind: kind, ID: id, From: c.member, Postings: []protocol.Posting{p}}
 		if back {
 			check := func(net *protocol.Network) protocol.Reason { return net.CheckTransactionTerms(o.Ledger, &o) }
 			return takeBack(ctx, &c, o.Ledger, o.ID, o, check, c.SignTransaction, func(ctx context.Context, rows ...protocol.Transaction) ([]client.Result, error) {
 				return c.SubmitTransactions(ctx, o.Ledger, rows...)
 			})
 		}
-		if err := c.SignTransaction(&o); err != nil {
-			return err
-		}
-		return c.place(ctx, o.Ledger, o.ID, fmt.Sprintf(done, p.Amount, p.Asset, p.Member), func(ctx context.Context) ([]client.Result, error) {
-			results, err := c.SubmitTransactions(ctx, o.Ledger, o)
-			if err != nil || !results[0].Applied() {
-				return results, err
-			}
-			// The next command has another handle, and its reads must show this.
-			return results, client.AfterSending(o.Ledger, c.AwaitVersion(ctx, o.Ledger, results[0].Version))
-		})
+		return c.pay(ctx, ledgerPayment{c: &c, row: o}, id, fmt.Sprintf(done, p.Amount, p.Asset, p.Member))
 	}, accountFlag, "asset", "amount")
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,7 +29,9 @@ type caller struct {
 	timeout              time.Duration
 	json, csv            bool
 	// issues is set for an issuer's command, and names the asset.
-	issues  *string
+	issues *string
+	// pays says that the command makes a payment, which without --id an earlier run may have made.
+	pays    bool
 	options []client.Option
 
 	cmd         *cobra.Command
@@ -191,7 +194,7 @@ func (c *caller) print(value any, text func(w io.Writer)) error {
 	return w.Flush()
 }
 
-// requestID is the id under which a ledger transaction or a reservation request is answered once.
+// requestID is the id under which a draw or a release is answered once.
 type requestID string
 
 func (id *requestID) flag(cmd *cobra.Command) {
@@ -204,11 +207,11 @@ func (id *requestID) choose(c *caller) (string, error) {
 		c.repeat = fmt.Sprintf("repeat the command with --id %q", *id)
 		return string(*id), nil
 	}
-	random := makeUpID()
+	random := rand.Text()
 	return random, c.assume("id", random)
 }
 
-// place sends one ledger transaction or request, prints its result, and turns a refusal into an error.
+// place sends one request, and reports its result.
 func (c *caller) place(ctx context.Context, group protocol.Group, id, done string, call func(context.Context) ([]client.Result, error)) error {
 	var results []client.Result
 	err := c.send(ctx, group, func(ctx context.Context) (err error) {
@@ -218,9 +221,14 @@ func (c *caller) place(ctx context.Context, group protocol.Group, id, done strin
 	if err != nil {
 		return err
 	}
-	r, repeat := results[0], c.order != nil && c.order.recalled
+	return c.report(id, done, results[0])
+}
+
+// report prints the result of a ledger transaction or a request, and turns a refusal into an error.
+func (c *caller) report(id, done string, r client.Result) error {
+	repeat := c.order != nil && c.order.recalled
 	c.provisional = r.Fate() == client.FateProvisional
-	err = c.print(struct {
+	err := c.print(struct {
 		ID      string          `json:"id"`
 		Applied bool            `json:"applied"`
 		Version uint64          `json:"version,omitzero"`

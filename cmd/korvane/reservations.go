@@ -17,7 +17,7 @@ import (
 func reserveCommand() *cobra.Command {
 	var c caller
 	var q protocol.Request
-	var id requestID
+	var id string
 	var guarantee, back bool
 	cmd := &cobra.Command{
 		Use:   "reserve",
@@ -31,37 +31,26 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 	cmd.Flags().StringVar(&q.Beneficiary, "beneficiary", "", "the member who may draw or release it")
 	amountFlags(cmd, &q.Asset, &q.Amount)
 	cmd.Flags().BoolVar(&guarantee, "guarantee", false, "make it a guarantee, and not margin")
-	id.flag(cmd)
+	c.paymentID(cmd, &id)
 	takeBackFlag(cmd, &back)
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
-		if err := c.recall(nil); err != nil {
-			return err
-		}
 		q.Action = protocol.Margin
 		q.Member = c.member
 		if guarantee {
 			q.Action = protocol.Guarantee
 		}
 		if back {
-			q.ID = string(id)
-			if err := c.settleMeaning(ctx, payment{id: q.ID, asset: q.Asset}); err != nil {
-				return err
-			}
+			q.ID = id
 			check := func(net *protocol.Network) protocol.Reason { return net.CheckRequestTerms(&q) }
 			return takeBack(ctx, &c, protocol.Council, q.ID, q, check, c.SignRequest, c.Reserve)
 		}
-		return c.request(ctx, q, &id, fmt.Sprintf("reserved %d of %s for %s", q.Amount, q.Asset, q.Beneficiary))
+		return c.pay(ctx, reservationPayment{c: &c, row: q}, id, fmt.Sprintf("reserved %d of %s for %s", q.Amount, q.Asset, q.Beneficiary))
 	}, "beneficiary", "asset", "amount")
 }
 
-func (c *caller) request(ctx context.Context, q protocol.Request, id *requestID, done string) (err error) {
+// endReservation sends a draw or a release.
+func (c *caller) endReservation(ctx context.Context, q protocol.Request, id *requestID, done string) (err error) {
 	q.ID, err = id.choose(c)
-	if err == nil && q.Action.Reserves() { // A reservation ends only once, whichever order is meant.
-		err = c.settleMeaning(ctx, payment{id: q.ID, asset: q.Asset, arrived: func(ctx context.Context) (bool, error) {
-			r, err := c.Reservation(ctx, q.Member, q.ID)
-			return r.State != client.Unknown, err
-		}})
-	}
 	if err != nil {
 		return err
 	}
@@ -127,7 +116,7 @@ func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cob
 		}
 		q.Action = action
 		q.Reservation = args[0]
-		return c.request(ctx, q, &id, fmt.Sprintf(done, q.Amount, q.Asset, q.Member))
+		return c.endReservation(ctx, q, &id, fmt.Sprintf(done, q.Amount, q.Asset, q.Member))
 	}, "holder")
 }
 

@@ -62,6 +62,12 @@ func (c *caller) conclude(err error) error {
 		_ = c.order.end(false) // That only unlocks the note.
 		return err
 	}
+	if chosen.code == exitAlreadyMade {
+		return err
+	}
+	if chosen.code == exitNoAnswer && !c.sent && c.paysByTerms() {
+		return exitError{error: fmt.Errorf("%w\nThis run has saved nothing, but an earlier one may have made the payment: repeat the command", err), code: exitMaybeSaved}
+	}
 	if chosen.code == exitNoAnswer && c.order == nil && !c.sent && c.mayRepeat() {
 		return exitError{error: fmt.Errorf("%w; but an earlier run of this command is unanswered, and may have been saved: repeat the command", err), code: exitMaybeSaved}
 	}

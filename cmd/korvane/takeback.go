@@ -32,6 +32,7 @@ func takeBack[Row interface{ Void() Row }](ctx context.Context, c *caller, group
 	if fault := check(c.network); fault != protocol.OK && !fault.Dated() {
 		return fmt.Errorf("nothing was taken back, since no order can have these terms: %w", refusalOf(id, fault))
 	}
+	c.repeat = "repeat the command"
 	var results []client.Result
 	for _, row := range []Row{order.Void(), order} {
 		if err := sign(&row); err != nil {

@@ -27,6 +27,7 @@ import (
 // a final result. Meanwhile the same command finds the note, and is the same order. Each note is a folder that its
 // command keeps locked, so commands that run at the same time never share one. The run that wrote it also keeps a folder in it
 // locked. Beside that run the same line is another order. Beside a repeat it may be either, and so sends nothing.
+// Payments need no notes: see payments.go.
 
 var (
 	// madeUpFlags are those whose values a command may make up.
@@ -39,6 +40,8 @@ const (
 	notesFolder = "unanswered"
 	noteFile    = "order.json"
 	firstRun    = "first-run"
+	// freshFor is how long after its last try the same line is surely a repeat.
+	freshFor = 15 * time.Minute
 )
 
 // An order is what one command asks for, with the values that make a repeat of it the same request.
@@ -62,8 +65,6 @@ type order struct {
 	recalled       bool
 	// stale says that no run has tried the order for so long that its user may have learnt the result in another way.
 	stale bool
-	// foreign says that the note is of a payment that was sent to what may be another copy of the network.
-	foreign bool
 	// beingRepeated is the same order if a running command has recalled it.
 	beingRepeated *order
 	// unseen says why some notes could not be looked at.
@@ -94,16 +95,22 @@ func (c *caller) mayRepeat() bool {
 	})
 }
 
-// recall must come before any value is made up. If the same order is unanswered, it gives the command
-// that order's values as flags. The subject is what the order says apart from its flags.
-func (c *caller) recall(subject any) error {
+// orderOfLine returns the command's order, with the line by which its notes are found. The subject is what it says apart from its flags.
+func (c *caller) orderOfLine(subject any) (*order, error) {
 	o := c.orderOfFlags()
 	o.Where = c.whereabouts()
 	hash := sha256.New()
-	if err := json.NewEncoder(hash).Encode([]any{c.network.ID, o.Command, subject}); err != nil {
+	err := json.NewEncoder(hash).Encode([]any{c.network.ID, o.Command, subject})
+	o.line = fmt.Sprintf("%.16x-", hash.Sum(nil))
+	return o, err
+}
+
+// recall must come before any value is made up. If the same order is unanswered, it gives the command that order's values as flags.
+func (c *caller) recall(subject any) error {
+	o, err := c.orderOfLine(subject)
+	if err != nil {
 		return err
 	}
-	o.line = fmt.Sprintf("%.16x-", hash.Sum(nil))
 	c.order = o
 	if err := o.claimNote(); err != nil {
 		return fmt.Errorf("an earlier run of this command may be unanswered, and its note cannot be read: %w", err)
@@ -122,6 +129,17 @@ func (c *caller) recall(subject any) error {
 	}
 	c.warn("this command has had no final result since %s, so this is that order again, with%s, and no second one", o.Since.Format(time.RFC3339), o.madeUpFlags())
 	return nil
+}
+
+// settleDate fails if an old note would give a command another trade date than a new order would have.
+func (c *caller) settleDate(today protocol.Date) error {
+	_, named := c.order.Given["trade-date"]
+	noted := c.order.MadeUp["trade-date"]
+	if named || !c.order.stale || noted == "" || noted == fmt.Sprint(today) {
+		return nil
+	}
+	return exitError{code: exitSayWhich, error: fmt.Errorf("nothing was sent: the same command has had no final result since %s.\n"+
+		"If you mean that one, add --trade-date %s. For a new one, add --trade-date %d", c.order.Since.Format(time.RFC3339), noted, today)}
 }
 
 func (o *order) madeUpFlags() (flags string) {
@@ -178,12 +196,8 @@ func (o *order) claim(note string) error {
 	if err != nil || !o.repeats(earlier) {
 		return err
 	}
-	if earlier.MadeUp["id"] == "" && o.Where.mayDifferFrom(earlier.Where) && !slices.Contains(o.places, filepath.Dir(note)) {
+	if o.Where.mayDifferFrom(earlier.Where) && !slices.Contains(o.places, filepath.Dir(note)) {
 		return nil // Only a link has led here, and a drill must not end the real network's order.
-	}
-	over, answeredElsewhere := o.Where.answered(note)
-	if over {
-		return nil
 	}
 	lock, err := disk.Lock(note)
 	if errors.Is(err, disk.ErrLocked) && len(o.Given) == len(earlier.Given)+len(earlier.MadeUp) {
@@ -198,8 +212,7 @@ func (o *order) claim(note string) error {
 	if err != nil { // It has just had its result.
 		return errors.Join(err, lock.Close())
 	}
-	o.stale = time.Since(tried.ModTime()).Abs() > freshFor || answeredElsewhere || isSpare(note)
-	o.foreign = earlier.MadeUp["id"] != "" && o.Where.mayDifferFrom(earlier.Where)
+	o.stale = time.Since(tried.ModTime()).Abs() > freshFor || isSpare(note)
 	o.Since = earlier.Since
 	maps.Copy(o.MadeUp, earlier.MadeUp)
 	o.note = note
@@ -333,17 +346,19 @@ func shareWithGroup(place, note string) error {
 	return share(note, 0o770)
 }
 
+func (o *order) remove() error {
+	o.unlink()
+	return errors.Join(os.RemoveAll(o.note), disk.SyncDir(filepath.Dir(o.note)))
+}
+
 // end lets go of the order's note, and removes it if the order is over.
 func (o *order) end(over bool) (err error) {
 	if o == nil || o.note == "" {
 		return nil
 	}
 	switch {
-	case over && o.foreign:
-		err = disk.WriteOutput(o.Where.markIn(o.note), nil)
 	case over:
-		o.unlink()
-		err = errors.Join(os.RemoveAll(o.note), disk.SyncDir(filepath.Dir(o.note)))
+		err = o.remove()
 	case !o.stale:
 		_ = unix.Utimes(o.note, nil) // If this fails, the note only goes stale sooner.
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -40,26 +41,40 @@ var errands = []struct {
 	{dealer, (*clerk).tradeThroughGateways, len(dealings), 2},
 }
 
-var namedID = regexp.MustCompile(`--id "?([\w-]+)`)
+var anotherLine = regexp.MustCompile(`(?m)^ +korvane transfer .* --id (\w+)$`)
 
-// pay transfers a zero-padded amount with no id of its own. It pays afresh if it is told that nothing was saved.
+// pay transfers a new, zero-padded amount with no id of its own, and gives the same line until it has an answer. It then gives
+// that line once more, and follows the advice on making another. It pays that afresh if it is told that nothing was saved.
 func (c *clerk) pay(round int) {
 	// Every digit is an octal one, so a wrong base is no error.
-	p := payment{From: c.name, To: bank, Asset: cash, Amount: pick(c.dice, []uint64{10, 250_000, 1_234_567})}
-	line := fmt.Sprintf("transfer --member %s --to %s --asset %s --amount %010d", p.From, p.To, p.Asset, p.Amount)
+	amount, _ := strconv.ParseUint(fmt.Sprintf("%o%s", round+1, pick(c.dice, []string{"0000010", "0250000", "1234567"})), 10, 64)
+	p := payment{From: c.name, To: bank, Asset: cash, Amount: amount}
+	line := fmt.Sprintf("transfer --member %s --to %s --asset %s --amount %014d", p.From, p.To, p.Asset, p.Amount)
+	t := c.command(mishap(round%5), "", "%s", line)
+	c.observe(exitCodes, "a new payment is not called a repeat", t.Code != 9, t)
+	if t.unsure() {
+		t = c.repeat("", "%s", line)
+	}
+	if !c.observe(commandsObey, "a payment that can be met is made", t.Code == 0 || t.Code == 9, t) {
+		return
+	}
+	c.noteJSON(notePayment, p)
+
+	t = c.repeat("", "%s", line)
+	id := anotherLine.FindStringSubmatch(t.Err)
+	if !c.observe(exitCodes, "an equal payment without an id is not made, and gets the line that makes another", t.Code == 9 && id != nil, t) {
+		return
+	}
 	for m := mishap(round % 5); c.ctx.Err() == nil; m = noMishap {
-		t := c.command(m, "", "%s", line)
-		id := namedID.FindStringSubmatch(t.Err)
-		if t.Code == 5 {
-			c.observe(exitCodes, "a payment that may have been saved names its id", id != nil, t)
-		}
-		if t.unsure() && id != nil {
+		t = c.command(m, "", "%s --id %s", line, id[1])
+		if t.unsure() {
 			t = c.repeat("", "%s --id %s", line, id[1])
 		}
 		if t.Code == 0 {
 			c.noteJSON(notePayment, p)
 			return
 		}
+		id[1] = c.newID("P")
 		if m == noMishap && !c.observe(commandsObey, "a payment that can be met is made, or gets no answer", t.Code == 4 || t.unsure(), t) {
 			return
 		}
