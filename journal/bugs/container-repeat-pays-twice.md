@@ -1,14 +1,17 @@
 # container-repeat-pays-twice: a repeated payment is made again in a new container
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that run payment commands without `--id`, where neither the genesis's directory nor the home directory outlives the run.
-- **What happens:** Repeating a command that got no answer pays twice.
-- **What to do:** Always give `--id`.
-
 ## How it showed
 
-The review of 68e3ceba found it. No test shows this yet.
+The review of 68e3ceba found it. Repeating a command that got no answer pays twice.
 
 ## Cause
 
 `order.save` takes any folder that it can write for a lasting one.
+
+## Fix
+
+The id follows from the terms, so the network stops a second payment, and no note is written ([104](../104-payments-by-their-terms.md)).
+
+## Test
+
+`TestScripts/payments` in cmd/korvane, and `TestNotesOfPaymentsAreHonouredUntilTheyHaveFinalResults` in test/upgrade.

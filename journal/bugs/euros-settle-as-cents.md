@@ -1,14 +1,21 @@
 # euros-settle-as-cents: a file in euros is partly sent as cents
 
-- **Severity:** wrong answer
-- **Who is affected:** Members and venues whose trade file gives cash in major units by mistake.
-- **What happens:** Rows with a decimal point are refused, but the rest are sent, and `9900` settles as 99.00.
-- **What to do:** Check that all cash is in minor units, and give `--expect-cash`.
-
 ## How it showed
 
-The review of 68e3ceba found it. No test shows this yet.
+The review of 68e3ceba found it. Rows with a decimal point are refused, but the rest are sent, and `9900` settles as 99.00.
 
 ## Cause
 
 `parseAmount` faults only its own row, and the commands send the rest.
+
+## Fix
+
+One cell that has more than digits puts the file's amounts in doubt: a fraction, a thousands mark, a currency sign, a suffix, or the digits that an unquoted comma splits off.
+That holds for cash, quantity and tolerance, in CSV and JSON. `submit` and `match` then sign no row. A file whose rows are all signed keeps its good rows, since signatures vouch for them.
+
+A file whose amounts are all whole euros shows that only by its prices. It is refused if no row is above 2% of face, and one of at least 1,000.00 is above 0.5%. Defaulted bonds do trade there,
+so `--expect-cash` overrules that. `sign` makes no such check, since the counterparty reads the file too. A file of small trades, or of deep discounts, can still pass in euros.
+
+## Test
+
+`TestOneFormattedAmountPutsTheWholeFileInDoubt`, `TestAFileThatIsNearParOnlyInMajorUnitsIsInDoubt`, and `TestScripts/venue_files`.

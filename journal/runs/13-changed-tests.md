@@ -397,3 +397,7 @@ The side in `TestATradeThatIsRefusedForAFutureDateCanBeCancelledForGood` that wa
 - `TestAGatewayKeepsToTheFirmsIntent` keeps its seed and faults. At the restore it says every word to the older copy, wants `FOLDER_LOCKED` for each, and goes on with the latest folder. Its judge has lost all its excuses for a restore.
 - The seven tests of the notes themselves in internal/tools/gateway went with the notes, and the three expected failures became cases of `TestAFolderThatHasGoneBackOnlyServesReads` and `TestRestoredFolders`. `TestNothingIsSignedOrAnsweredUntilItIsSealed` says for every kind of call what they said for some.
 - The gateway refuses versions 1 to 3, so its two tests with old ledgers are gone, and `TestVersionOneInYen` is `TestAGatewayInYen`. `TestOldGatewayFoldersHoldWhatTheyDid` has no council, so it reads the stored results from the folder.
+
+Payments without `--id` now take their ids from their terms ([104](../104-payments-by-their-terms.md)). The payments in `TestScripts/repeats` moved to `payments`, where each repeat exits with 9 and not 0 or 8, and its last case uses a side.
+`flags` wants 5 for a payment without an id that reaches nobody, and `offline` gives ids to keep its 4. `TestAResultInADrillEndsNoOrderOfTheRealNetwork` gives the drill a folder of its own.
+The paying clerk of test/independent draws a new amount in each round, wants 9 for the same line, and makes the second payment by the advice. Its buyer's sese.023, and that of `stockClients`, now ask for their tolerances.
