@@ -25,6 +25,7 @@ What to do with a write that comes meanwhile was the harder question.
 | **Refuse calls that have only trades and sides; order the rest, unanswered** | Chosen. |
 
 Ballots and decrees never wait, since both ledgers may have to be recovered by them.
+Nor do gateways' seals. The first version held those back too, and a gateway could then sign no hold or revocation until a ledger had returned. A seal moves nothing, and what follows it stays unconfirmed.
 
 ## A wrong guess
 

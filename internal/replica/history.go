@@ -95,12 +95,12 @@ func (s *Self) AwaitCovered(ctx context.Context, height uint64) error {
 	return nil
 }
 
-// AwaitCoveredGoverning is AwaitCovered for a ballot or a decree, which no worker takes: see [heads.Guard.CoverGoverning].
-func (s *Self) AwaitCoveredGoverning(ctx context.Context, height uint64) error {
+// AwaitCoveredUnchecked is AwaitCovered for some calls that no worker takes: see [heads.Guard.CoverUnchecked].
+func (s *Self) AwaitCoveredUnchecked(ctx context.Context, height uint64) error {
 	if s.heads == nil || !s.Net().CoversConfirmations() {
 		return nil
 	}
-	return s.heads.CoverGoverning(ctx, height)
+	return s.heads.CoverUnchecked(ctx, height)
 }
 
 // StartChecked reports whether this process knows that [Self.AwaitCovered] will not fail for want of a ledger's first answer.

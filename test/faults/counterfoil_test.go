@@ -76,6 +76,10 @@ func TestANewlyStartedCouncilAcknowledgesNothingUntilItHearsALedger(t *testing.T
 		if statuses, err := s.as(next.Buyer).Status(s.ctx, next.Identity); err != nil || statuses[0].State != client.Unknown {
 			s.failf("a trade that was turned away has the status %+v (error: %v)", statuses, err)
 		}
+		first := protocol.FolderChange{Number: 1, Name: protocol.Hash{1}}
+		if sealed, err := s.as(next.Buyer).SealFolder(s.ctx, protocol.FolderID{1}, protocol.FolderChange{}, first); err != nil || sealed.Latest != first {
+			s.failf("a gateway, which needs its seal to send a hold, gets %+v (error: %v)", sealed, err)
+		}
 
 		s.start(reserve[:protocol.ReserveLedger.Quorum()]...)
 		s.wantAnswer(next, protocol.Answer{Cycle: 1}, client.Pending)

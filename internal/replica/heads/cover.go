@@ -3,7 +3,6 @@ package heads
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 )
@@ -41,18 +40,11 @@ func (g *Guard) Cover(ctx context.Context, height uint64) error {
 	if err := g.awaitStartCheck(ctx); err != nil {
 		return err
 	}
-	return g.cover(ctx, height)
+	return g.CoverUnchecked(ctx, height)
 }
 
-// CoverGoverning is Cover for a ballot or a decree. A group takes those whatever the others make of it, since they may have to be recovered first.
-func (g *Guard) CoverGoverning(ctx context.Context, height uint64) error {
-	if err := g.cover(ctx, height); !errors.Is(err, ErrDisowned) {
-		return err
-	}
-	return nil
-}
-
-func (g *Guard) cover(ctx context.Context, height uint64) error {
+// CoverUnchecked is Cover for what a council must confirm even before it has heard from a ledger.
+func (g *Guard) CoverUnchecked(ctx context.Context, height uint64) error {
 	if height <= min(g.covered.Load(), g.Counterfoil().Height) && g.standing() == nil {
 		return nil
 	}

@@ -52,7 +52,7 @@ func TestANewlyStartedCouncilWaitsForOneLedgersQuorum(t *testing.T) {
 		}
 		w.grow(12, seats(council)...)
 		began := time.Now()
-		if err := w.nodes[0].guard.CoverGoverning(w.Context(), 12); err != nil || time.Since(began) > beat {
+		if err := w.nodes[0].guard.CoverUnchecked(w.Context(), 12); err != nil || time.Since(began) > beat {
 			t.Errorf("a ballot waits for %v, and gets the error %v", time.Since(began), err)
 		}
 		w.restart(reserve.Node(2))

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 
@@ -9,14 +10,19 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/heads"
 	"korvane.example/korvane/protocol"
 )
 
 // confirming lists the calls that tell a caller that its write is saved. Submit knows its block, and waits for itself.
 var confirming = []string{"Reserve", "SubmitMandates", "SubmitSeal", "CastBallot", "PlaceOrders", "GetOrders", "PutDecree"}
 
-// governing lists those that a group still answers once it is given up, or before it has heard from a ledger, since another may have to be recovered first.
+// governing lists those that a group still answers once it is given up, since another may have to be recovered first.
 var governing = []string{"CastBallot", "PutDecree"}
+
+// unchecked lists those that a newly started council answers before it has heard from a ledger. A gateway needs
+// its seal before it may sign a hold or a revocation, and those must be in the log when the ledgers return.
+var unchecked = slices.Concat(governing, []string{"SubmitSeal"})
 
 // AwaitCovered holds an answer back until another group could tell if this one lost a block.
 func AwaitCovered(ctx context.Context, n *replica.Node, height uint64) error {
@@ -32,10 +38,11 @@ func onceCovered(n *replica.Node) connect.ServerInterceptor {
 			if call := path.Base(spec.Procedure); slices.Contains(confirming, call) {
 				stream = heldBack{ServerStream: stream, await: func() error {
 					await := n.AwaitCovered
-					if slices.Contains(governing, call) {
-						await = n.AwaitCoveredGoverning
+					if slices.Contains(unchecked, call) {
+						await = n.AwaitCoveredUnchecked
 					}
-					if await(ctx, n.Orderer.Log().Height()) == nil {
+					err := await(ctx, n.Orderer.Log().Height())
+					if err == nil || errors.Is(err, heads.ErrDisowned) && slices.Contains(governing, call) {
 						return nil
 					}
 					return api.Error(protocol.NotReady)
