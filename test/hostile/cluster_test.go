@@ -220,6 +220,7 @@ type line struct {
 	rpc.StatementServiceClient
 	rpc.MandateServiceClient
 	rpc.FundingServiceClient
+	rpc.SealServiceClient
 	rpc.MatchingServiceClient
 	rpc.GovernanceServiceClient
 	dialect
@@ -237,7 +238,7 @@ func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	l.ClearingServiceClient, l.LedgerServiceClient = rpc.NewClearingServiceClient(caller), rpc.NewLedgerServiceClient(caller)
 	l.HistoryServiceClient, l.ProofServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewProofServiceClient(caller)
 	l.MandateServiceClient, l.MatchingServiceClient = rpc.NewMandateServiceClient(caller), rpc.NewMatchingServiceClient(caller)
-	l.FundingServiceClient = rpc.NewFundingServiceClient(caller)
+	l.FundingServiceClient, l.SealServiceClient = rpc.NewFundingServiceClient(caller), rpc.NewSealServiceClient(caller)
 	l.FeedServiceClient, l.StatementServiceClient = rpc.NewFeedServiceClient(caller), rpc.NewStatementServiceClient(caller)
 	l.NodeServiceClient, l.GovernanceServiceClient = rpc.NewNodeServiceClient(caller), rpc.NewGovernanceServiceClient(caller)
 	return l

@@ -172,6 +172,8 @@ func FuzzEndpoints(f *testing.F) {
 		{rpc.MandateServiceGetOverrunsProcedure, authority, &pb.GetOverrunsRequest{ToBatches: []uint64{0, 1}}},
 		{rpc.FundingServiceGetFundingProcedure, authority, &pb.GetFundingRequest{Point: "cycle:1,shard1:1", Day: 20270104, Skip: 1}},
 		{rpc.LedgerServiceGetOrdersProcedure, cashier, &pb.GetOrdersRequest{Ids: []string{"o"}}},
+		{rpc.SealServiceSubmitSealProcedure, authority, &pb.SubmitSealRequest{Folder: make([]byte, 16), Latest: api.FromFolderChange(protocol.FolderChange{Number: 1})}},
+		{rpc.SealServiceGetSealProcedure, authority, &pb.GetSealRequest{Folder: make([]byte, 16)}},
 	}
 	var lines [protocol.Nodes][]*line
 	for i, d := range dialects[:4] {
@@ -226,6 +228,12 @@ func (c *cluster) signAsMallory(request proto.Message, g protocol.Group) proto.M
 		for _, m := range request.Mandates {
 			m.Signature = as(m.Member, c.net.MandateDigest(new(api.ToMandate(m))))
 		}
+	case *pb.SubmitSealRequest:
+		s := protocol.GatewaySeal{Firm: mallory}
+		s.Folder, _ = api.ToFolderID(request.Folder)
+		s.Replaces, _ = api.ToFolderChange(request.Replaces)
+		s.Latest, _ = api.ToFolderChange(request.Latest)
+		request.Signature = as(mallory, c.net.GatewaySealDigest(&s))
 	case *pb.ReserveRequest:
 		for _, m := range request.Requests {
 			q := api.ToRequest(m)

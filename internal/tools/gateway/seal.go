@@ -57,9 +57,11 @@ type sealer struct {
 	sealed atomic.Uint64
 	// reread has the next round begin with a read of the council's seal. Taken says that a seal has been, since the last check.
 	reread, taken atomic.Bool
-	rounds        singleflight.Group
-	life          context.Context
-	end           context.CancelFunc
+	// waiting is when the first round began that the council has yet to answer, or nil.
+	waiting atomic.Pointer[time.Time]
+	rounds  singleflight.Group
+	life    context.Context
+	end     context.CancelFunc
 
 	mu   sync.Mutex // is held for a round
 	last client.SealedFolder
@@ -91,7 +93,7 @@ func (s *sealer) await(ctx context.Context, number uint64) error {
 
 // awaitLatest is await for all that has been read from the folder so far.
 func (s *sealer) awaitLatest(ctx context.Context) error {
-	latest, err := store.View(ctx, s.store, func(tx *store.Tx) uint64 {
+	latest, err := store.View(s.life, s.store, func(tx *store.Tx) uint64 {
 		if tx.Lock() != nil {
 			return 0
 		}
@@ -139,6 +141,7 @@ func (s *sealer) round() error {
 	if err := s.life.Err(); err != nil {
 		return err
 	}
+	s.waiting.CompareAndSwap(nil, new(time.Now()))
 	ctx, cancel := context.WithTimeout(s.life, s.timeout)
 	defer cancel()
 	read := func() (client.SealedFolder, error) {
@@ -170,6 +173,9 @@ func (s *sealer) round() error {
 			return s.notary.SealFolder(ctx, next.Folder, replaces, next.Latest)
 		})
 		s.taken.Store(err == nil)
+	}
+	if err == nil || isUnsealed(err) {
+		s.waiting.Store(nil)
 	}
 	return err
 }
@@ -255,9 +261,16 @@ func commit[T any](ctx context.Context, g *Gateway, write func(*store.Tx) T) (no
 	return *written, nil
 }
 
-// vouch comes after a read of the folder, and fails unless what was read is sealed. It gives the network only a moment.
+// A read waits for a seal for at most the longer of these, and for the shorter once the council has been silent for so long.
+const leastPatience, mostPatience = 250 * time.Millisecond, 10 * time.Second
+
+// vouch comes after a read of the folder, and fails unless what was read is sealed.
 func (g *Gateway) vouch(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
+	patience := min(g.timeout/4, mostPatience)
+	if since := g.sealer.waiting.Load(); since != nil {
+		patience = max(patience-time.Since(*since), leastPatience)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return g.sealer.awaitLatest(ctx)
 }

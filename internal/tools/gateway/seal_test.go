@@ -313,8 +313,10 @@ func TestOnlyTwoPersonsUnlockAFolder(t *testing.T) {
 	refused("olive", "a wrong password")
 	refused("clerk", password)
 	refused(Approve, "")
-	if f.agree("olive").Done || f.agree("olive").Done {
-		t.Fatal("one person has unlocked it")
+	for range 2 {
+		if f.agree("olive").Done {
+			t.Fatal("one person has unlocked it")
+		}
 	}
 	// The lost copy is still running somewhere.
 	f.council.with(func() { f.council.folders[0].Latest.Number++ })
