@@ -8,10 +8,12 @@ import (
 // A network runs one protocol version at a time: that of its genesis, until a motion raises it. Each version's rules and
 // bytes are fixed for good once it is released, so every later release reads and audits what an earlier one wrote.
 const (
-	// FirstVersion is the oldest. Set Genesis.Version to it for a network that nodes of the first release can join.
+	// FirstVersion is the oldest.
 	FirstVersion = 1
 	// Version is the latest that this program knows. A new genesis starts there.
 	Version = 4
+	// OldestPeerVersion is the least that a node or a worker must know to run beside this program. The network itself may be at any version.
+	OldestPeerVersion = Version - 1
 
 	maxVersion = 1 << 16
 )

@@ -38,12 +38,8 @@ reaches that node and no other. Fetch them again after a handover.`,
 	return v.bindReader(cmd, func(ctx context.Context, _ []string) (err error) {
 		net, out := v.connections.Network(), tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		if save != "" {
-			withMoves, err := deploy.SaveForEveryRelease(net, save)
-			if err != nil {
+			if err := deploy.SaveGenesis(net, save); err != nil {
 				return err
-			}
-			if withMoves != "" {
-				fmt.Fprintf(cmd.ErrOrStderr(), "%s lists no moves, since programs of protocol version 1 would refuse it. Give %s to the workers of a node that has moved.\n", save, withMoves)
 			}
 		}
 		roster := net.Roster()

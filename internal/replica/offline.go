@@ -184,9 +184,9 @@ func (noLinks) Handle(transport.Topic, func(int, []byte))                {}
 func (noLinks) Serve(transport.Topic, func(int, []byte) ([]byte, error)) {}
 func (noLinks) AfterLate(func(int, [32]byte))                            {}
 func (noLinks) Send(int, transport.Lane, transport.Topic, []byte)        {}
-func (noLinks) Switched()                                                {}
-func (noLinks) Watch(transport.Watcher)                                  {}
-func (noLinks) Alive(int) bool                                           { return false }
+
+func (noLinks) Watch(transport.Watcher) {}
+func (noLinks) Alive(int) bool          { return false }
 
 // A stillMirror is a log with no blocks.
 type stillMirror struct{ Log }

@@ -96,9 +96,6 @@ func (s *Self) LearnConfigVersion(net *protocol.Network) {
 			s.Fatal(err)
 		}
 	}
-	if net.ProtocolVersion() > protocol.FirstVersion && net.Original().ProtocolVersion() == protocol.FirstVersion {
-		s.Links.Switched()
-	}
 	for known := s.configVersion.Load(); known == nil || known.ConfigVersion < net.ConfigVersion; known = s.configVersion.Load() {
 		s.configVersion.CompareAndSwap(known, net)
 	}

@@ -24,7 +24,7 @@ import (
 // A member upgrades at a time of its own: here only after the switch, and after a handover in the council and in a ledger.
 func TestTheLastReleasesClientsGoOnAfterTheSwitchUntilTheyAreUpgraded(t *testing.T) {
 	t.Parallel()
-	o, local := openOffice(t, buildRelease(t, releases[2]))
+	o, local := openOffice(t, buildRelease(t, releases[lastVersion]))
 	o.setUpGateway()
 	kill := o.startGateway()
 	o.instructEverything()

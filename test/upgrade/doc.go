@@ -6,5 +6,7 @@
 //   - folders.tar.zst has a whole network that was killed between a lock and its verdict, and what the release answered once it was restarted.
 //   - recovered.tar.zst has an export across the recovery of a ledger and of the council, and gateway.tar.zst a gateway's folder. Version 1 has neither.
 //
+// testdata/netting.txt has digests of what each release's netting chose.
+//
 // A failure here means that stored data no longer opens as it did. Put the change behind a branch in protocol/branches.go, and leave the fixtures alone.
 package upgrade

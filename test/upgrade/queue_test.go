@@ -5,82 +5,89 @@ package upgrade
 import (
 	"errors"
 	"fmt"
-	"testing"
 	"time"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/harness"
 )
 
-// A trade that Bob cannot deliver fills Ada's mandate, so that what the release has queued behind it stays queued until the test cancels that trade.
-func TestWhatTheReleaseHasQueuedSettlesUnderTheLatestVersion(t *testing.T) {
-	t.Parallel()
-	old, latest := buildRelease(t, releases[2]), harness.Korvane(t)
-	o, local := openOfficeOn(t, old, localnet.Options{Binary: old})
-	r := &roll{Cluster: local, t: t, ctx: o.ctx, sdk: client.New(local.Network())}
-	defer r.sdk.Close()
-	o.ask("mandate --member Ada XAMS --cash 100 --face 0")
-	o.ask("mandate --member Bob XAMS --cash 100000 --face 100000")
-	key, err := client.LoadKey(local.VenueKeyPath("XAMS"))
-	must(t, err)
-	send := func(id string, quantity uint64) protocol.Obligation {
-		trade := protocol.Obligation{
-			Identity: protocol.Identity{TradeDate: protocol.DateOf(o.today), Buyer: "Ada", Seller: "Bob", TradeID: id, Venue: "XAMS"},
-			Terms:    protocol.Terms{ISIN: bond, Quantity: quantity, Cash: 100},
-		}
-		answers, err := r.sdk.As("XAMS", key).Submit(r.ctx, trade)
-		must(t, err)
-		same(t, "that "+id+" is saved", answers[0].Saved(), true)
-		return trade
-	}
-	// Version 2 queues only after an outage of a minute or more. So all nodes come back with clocks that have gone on by two.
-	restart := func(program string, ids ...protocol.NodeID) {
-		for _, id := range ids {
-			must(t, r.Kill(id))
-			r.Configure(id, localnet.NodeOptions{Binary: program, ClockOffset: 2 * time.Minute})
-		}
-		r.start(ids...)
-	}
-	restart(old, localnet.All()...)
-	// Its patience counts from a trade's first cycle. One that is saved ahead of the overdue cuts would have hardly any left.
-	due := r.Network().Due(time.Now().Add(2 * time.Minute))
-	await(r.ctx, t, "the missed cycles to be final", func() (bool, error) {
-		last, err := r.sdk.LastCommitted(r.ctx)
-		return last >= due, err
-	})
-	short := send("short", 1000)
-	queued := []protocol.Obligation{send("first", 1), send("second", 1)}
-	wantQueued := func(when string, by uint64) {
-		for _, trade := range queued {
-			s := r.awaitStatus("Ada", trade, func(s client.Status) bool { return s.Final() || s.State == client.Carried && s.Cycle >= by })
-			same(t, trade.TradeID+" "+when, fmt.Sprint(s.State, s.Reason), fmt.Sprint(client.Carried, protocol.OverMandate))
-		}
-	}
-	wantQueued("at the release", 0)
+// These have no part in the workload.
+const venue, dealer, fund = "the venue", "the dealer", "the fund"
 
-	for _, id := range localnet.All() {
-		restart(latest, id)
-	}
-	must(t, r.Enact(r.ctx, r.sdk, protocol.SetVersion{Version: protocol.Version}))
-	wantQueued("after the switch", r.sdk.Network().Since+1)
+// A queue is what the last release keeps waiting for a mandate's room after an outage. It must drain by that release's rule.
+//
+// The mandate has room for one trade, and one that the fund cannot deliver has taken that. As in a business, a trade settles only beside its opposite.
+type queue struct {
+	*roll
+	blocker protocol.Obligation
+	queued  []protocol.Obligation
+}
 
-	cancellation := short.Cancellation()
-	must(t, errors.Join(r.as("Ada").SignObligation(&cancellation), r.as("Bob").SignObligation(&cancellation)))
-	_, err = r.as("Ada").Cancel(r.ctx, cancellation)
-	must(t, err)
+func (r *roll) openQueue() *queue {
+	for member, cash := range map[string]uint64{dealer: 10, fund: protocol.NoLimit} {
+		_, err := r.as(member).SetMandate(r.ctx, venue, protocol.Limits{Cash: cash, Face: protocol.NoLimit})
+		must(r.t, err)
+	}
+	q := &queue{roll: r}
+	q.blocker = q.send("blocker", 0)
+	r.settle()
+
+	council := localnet.All()[:protocol.Authorities]
+	r.each(r.Pause, council...)
+	must(r.t, idle.For(r.ctx, time.Duration(5*r.Network().CycleMS/2)*time.Millisecond))
+	r.each(r.Resume, council...)
+	r.settle()
+	q.queued = []protocol.Obligation{q.send("first", 1), q.send("second", 2)}
+	q.wantQueued("at the release", 0)
+	return q
+}
+
+func (q *queue) send(id string, security int) protocol.Obligation {
+	key, err := client.LoadKey(q.VenueKeyPath(venue))
+	must(q.t, err)
+	trade := protocol.Obligation{
+		Identity: protocol.Identity{TradeDate: q.Network().Day(1), Buyer: dealer, Seller: fund, TradeID: id, Venue: venue},
+		Terms:    protocol.Terms{ISIN: q.Network().Securities[security], Quantity: 1, Cash: 10, Timing: protocol.Timing{LastDay: protocol.DateOf(time.Now()).AddDays(3)}},
+	}
+	answers, err := q.sdk.As(venue, key).Submit(q.ctx, trade)
+	if must(q.t, err); !answers[0].Saved() {
+		q.t.Fatalf("%s is answered %+v", id, answers[0].Answer)
+	}
+	return trade
+}
+
+func (q *queue) wantQueued(when string, by uint64) {
+	for _, trade := range q.queued {
+		s := q.awaitStatus(dealer, trade, func(s client.Status) bool { return s.Final() || s.State == client.Carried && s.Cycle >= by })
+		same(q.t, trade.TradeID+" "+when, fmt.Sprint(s.State, s.Reason), fmt.Sprint(client.Carried, protocol.OverMandate))
+	}
+}
+
+// drain cancels the trade that has the room. The others must then settle, one in a cycle and the older first.
+func (q *queue) drain() {
+	sign := func(o *protocol.Obligation) {
+		must(q.t, errors.Join(q.as(dealer).SignObligation(o), q.as(fund).SignObligation(o)))
+	}
+	for _, o := range q.queued {
+		o.Buyer, o.Seller, o.Venue = fund, dealer, ""
+		sign(&o)
+		answers, err := q.as(dealer).Submit(q.ctx, o)
+		must(q.t, err)
+		same(q.t, "that an opposite is saved", answers[0].Saved(), true)
+	}
+	cancellation := q.blocker.Cancellation()
+	sign(&cancellation)
+	_, err := q.as(dealer).Cancel(q.ctx, cancellation)
+	must(q.t, err)
 	var cycles []uint64
-	for _, trade := range queued {
-		end := r.awaitStatus("Ada", trade, client.Status.Final)
-		same(t, "the end of "+trade.TradeID, end.State, client.Settled)
+	for _, trade := range q.queued {
+		end := q.awaitStatus(dealer, trade, client.Status.Final)
+		same(q.t, "the end of "+trade.TradeID, end.State, client.Settled)
 		cycles = append(cycles, end.Cycle)
 	}
 	if first, second := cycles[0], cycles[1]; first >= second {
-		t.Errorf("the mandate has room for one, and they settled in cycles %d and %d", first, second)
-	}
-	history := t.TempDir()
-	for _, command := range []string{"export", "audit"} {
-		run(r.ctx, t, latest, command, "--genesis", r.GenesisPath(), "--history", history)
+		q.t.Errorf("the mandate has room for one, and they settled in cycles %d and %d", first, second)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"testing"
 )
 
-// releases has the commit that fixed each earlier protocol version. A network must be able to roll from any.
-var releases = map[int]string{1: "49ec826", 2: "0856bba"}
+// releases has the commit that fixed each earlier protocol version.
+var releases = map[int]string{1: "49ec826", 2: "0856bba", 3: "68e3ceba"}
 
 // buildRelease compiles the program as it was at a commit. That needs the repository's history, so a shallow clone will not do.
 func buildRelease(t *testing.T, commit string) (program string) {

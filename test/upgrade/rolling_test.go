@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -28,32 +26,33 @@ type roll struct {
 	ctx      context.Context
 	sdk      *client.Client
 	old, new string // the programs
-	from     int    // the old one's protocol version
 }
 
 // straggler is the authority that goes back to the old program, and so holds the switch up.
 var straggler = protocol.Council.Node(5)
 
 // The record must keep every promise, and one audit must pass from the genesis to beyond the switch.
-func TestANetworkOfEachReleaseRollsToTheLatestVersion(t *testing.T) {
+// Beside a genesis of version 1, today's nodes must also tell the last release from the outdated ones.
+func TestANetworkOfTheLastReleaseRollsToTheLatestVersion(t *testing.T) {
 	t.Parallel()
-	for version := protocol.FirstVersion; version < protocol.Version; version++ {
-		t.Run(releases[version], func(t *testing.T) { rollFrom(t, version) })
+	for _, version := range []int{protocol.FirstVersion, lastVersion} {
+		t.Run(fmt.Sprint("founded at version ", version), func(t *testing.T) { rollFrom(t, version) })
 	}
 }
 
 func rollFrom(t *testing.T, version int) {
 	t.Parallel()
-	r := &roll{t: t, old: buildRelease(t, releases[version]), new: harness.Korvane(t), from: version}
-	// The load must outlast the roll, for the switch to find a lock. On a busy host the roll has taken 26 cycles.
-	w := harness.Workload(t, generate.Messy, func(o *generate.Options) { o.Cycles, o.CycleMs, o.Obligations = 32, 4000, 1000 })
+	r := &roll{t: t, old: buildRelease(t, releases[lastVersion]), new: harness.Korvane(t)}
+	// The load must outlast the roll, for the switch to find a lock. On a busy host the roll has taken 26 cycles, and what comes before it takes ten.
+	w := harness.Workload(t, generate.Messy, func(o *generate.Options) { o.Cycles, o.CycleMs, o.Obligations = 42, 4000, 1000 })
 	harness.Play(t, w, harness.Options{OutsideFaults: true, Options: replay.Options{
 		Timeout: hung, Venues: 0.3, OneSided: 0.1,
 		Adjust: func(g *protocol.Genesis, o *localnet.Options) {
 			g.Version = version
 			g.Shards = 2
 			g.DeadlineMS = hung.Milliseconds() // A lock is to stand throughout the switch.
-			g.Members = append(g.Members, protocol.MemberInfo{Name: buyer}, protocol.MemberInfo{Name: seller})
+			g.Members = append(g.Members, protocol.MemberInfo{Name: buyer}, protocol.MemberInfo{Name: seller}, protocol.MemberInfo{Name: dealer}, protocol.MemberInfo{Name: fund})
+			g.Venues = append(g.Venues, protocol.VenueInfo{Name: venue, Limit: 1000})
 			o.Binary = r.old
 			o.Relays = true
 			o.WorkersAt = map[protocol.NodeID]int{0: 2, 3: 1, straggler: 2}
@@ -68,7 +67,7 @@ func rollFrom(t *testing.T, version int) {
 			ended := make(chan struct{})
 			go func() { // A failure ends only this goroutine, so that the replay can still clean up.
 				defer close(ended)
-				r.upgrade(stage.CyclesBefore + 1)
+				r.upgrade()
 			}()
 			if <-ended; t.Failed() {
 				return errors.New("the upgrade failed")
@@ -78,10 +77,12 @@ func rollFrom(t *testing.T, version int) {
 	}})
 }
 
-func (r *roll) upgrade(first uint64) {
-	if r.from == protocol.FirstVersion {
-		r.removeNewMarks()
+func (r *roll) upgrade() {
+	for version := r.Network().ProtocolVersion() + 1; version <= lastVersion; version++ {
+		must(r.t, r.Enact(r.ctx, r.sdk, protocol.SetVersion{Version: version}))
 	}
+	queue := r.openQueue()
+	first := r.settle() + 1
 	open := r.openBusiness()
 	r.installEverywhere()
 	r.goBack()
@@ -90,21 +91,10 @@ func (r *roll) upgrade(first uint64) {
 	before := open.answers()
 	r.switchUnderFaults()
 	same(r.t, "the answers about what is open", open.answers(), before)
-	for version := r.from + 2; version <= protocol.Version; version++ {
-		must(r.t, r.Enact(r.ctx, r.sdk, protocol.SetVersion{Version: version}))
-		r.settle()
-		same(r.t, fmt.Sprint("the answers under version ", version), open.answers(), before)
-	}
+	queue.wantQueued("after the switch", r.sdk.Network().Since+1)
 	open.finish()
-	r.t.Logf("all had ended by cycle %d", r.settle()-first+1)
-}
-
-// removeNewMarks leaves the folders as the first release would have laid them out.
-func (r *roll) removeNewMarks() {
-	marks, _ := filepath.Glob(filepath.Join(filepath.Dir(r.GenesisPath()), "*", "data", "founding"))
-	for _, mark := range marks {
-		must(r.t, os.Remove(mark))
-	}
+	queue.drain()
+	r.t.Logf("all had ended by cycle %d", r.settle())
 }
 
 func (r *roll) installEverywhere() {
@@ -142,10 +132,13 @@ func (r *roll) goBack() {
 	r.settle()
 	r.start(others...)
 	r.install(r.new, r.Kill, replica)
+	r.exportAndAudit(r.old)
+}
 
+func (r *roll) exportAndAudit(program string) {
 	history := r.t.TempDir()
 	for _, command := range []string{"export", "audit"} {
-		run(r.ctx, r.t, r.old, command, "--genesis", r.GenesisPath(), "--history", history)
+		run(r.ctx, r.t, program, command, "--genesis", r.GenesisPath(), "--history", history)
 	}
 }
 
@@ -169,11 +162,11 @@ func (r *roll) wantNoCycleMissed(first uint64) {
 
 // switchUnderFaults has the switch enacted while TitleNet holds a lock of the old version, ReserveLedger is cut off, and nodes die.
 func (r *roll) switchUnderFaults() {
-	motion := protocol.Motion{Lapses: time.Now().Add(time.Hour).UnixMilli(), Changes: []protocol.Change{protocol.SetVersion{Version: r.from + 1}}}
+	motion := protocol.Motion{Lapses: time.Now().Add(time.Hour).UnixMilli(), Changes: []protocol.Change{protocol.SetVersion{Version: protocol.Version}}}
 	must(r.t, r.Approve(r.ctx, r.sdk, motion, 0, 1, 2, 3, 4))
 	await(r.ctx, r.t, "all but the straggler to be ready", func() (bool, error) { return len(r.versions().Ready) == protocol.Nodes-1, nil })
 	r.settle()
-	same(r.t, "the version while one authority has the old program", r.versions().InForce, r.from)
+	same(r.t, "the version while one authority has the old program", r.versions().InForce, lastVersion)
 
 	var reserve []protocol.NodeID
 	for i := range protocol.Replicas {
@@ -189,7 +182,7 @@ func (r *roll) switchUnderFaults() {
 	r.install(r.new, r.Kill, straggler)
 	await(r.ctx, r.t, "the switch", func() (bool, error) {
 		err := r.sdk.Refresh(r.ctx)
-		return r.sdk.Network().ProtocolVersion() == r.from+1, err
+		return r.sdk.Network().ProtocolVersion() == protocol.Version, err
 	})
 	r.t.Logf("cycle %d has %d bonds locked, and the next version begins with cycle %d", held.Cycle, locks, r.sdk.Network().Since)
 	// Every authority now starts again on a history that has the switch, and a lock from before it.

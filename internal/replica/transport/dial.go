@@ -135,7 +135,7 @@ func (d *dialer) connect(old *outbound) *outbound {
 			}
 		case f := <-failed:
 			turn.release()
-			if errors.Is(f.err, errGenesis) || errors.Is(f.err, errGreeting) || errors.Is(f.err, errFirstRelease) || errors.Is(f.err, tlspin.ErrWrongKey) {
+			if errors.Is(f.err, errGenesis) || errors.Is(f.err, errGreeting) || errors.Is(f.err, ErrOutdated) || errors.Is(f.err, tlspin.ErrWrongKey) {
 				// The other address is only a guess, so a stranger there is no mistake.
 				if f.address == d.peer.Address && d.peer.room.complaints.allow() {
 					d.peer.log.Error("cannot link to peer", "address", f.address, "err", f.err)

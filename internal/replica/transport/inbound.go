@@ -55,6 +55,9 @@ func (m *Transport) accept() {
 			m.handshakePool.Leave(place)
 			if in != nil && in.attach() {
 				defer in.detach()
+				if m.config.Probe != nil && in.Lane == Urgent && in.peer.worker == 0 {
+					m.goroutines.Go(in.probe)
+				}
 				defer context.AfterFunc(in.peer.ctx, func() { raw.Close() })()
 				if err := in.read(); errors.Is(err, errMalformed) && in.peer.room.complaints.allow() {
 					in.peer.log.Warn("closing the peer's connection", "err", err)
@@ -106,7 +109,7 @@ func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 		return nil
 	}
 	in.peer = m.caller(key, int(in.Worker))
-	if in.peer == nil || in.peer.checkRelease(in.secure.ConnectionState()) != nil { // Its own dialer says why.
+	if in.peer == nil || in.knownOutdated() { // Our dialer says why.
 		return nil
 	}
 	in.socket.heard = in.peer.count

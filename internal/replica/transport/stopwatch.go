@@ -7,7 +7,7 @@ import (
 )
 
 // A Watcher is told how long round trips take. They are timed by the heartbeats that are sent anyway, so an idle
-// network sends no more messages for that. The first release sends empty heartbeats, and ignores what is in ours.
+// network sends no more messages for that.
 // Its methods must not wait.
 type Watcher interface {
 	// Note returns a few bytes to go with each heartbeat.

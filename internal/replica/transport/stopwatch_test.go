@@ -35,7 +35,7 @@ func TestHeartbeatsTimeTheSlowestRoundTrip(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		near.onHeartbeat(answer.body)
 		near.onHeartbeat(far.heartbeat().body) // This echoes nothing.
-		near.onHeartbeat(nil)                  // The first release sends these.
+		near.onHeartbeat(nil)                  // A process without a watcher sends these.
 		end(&trips).onHeartbeat(answer.body)   // After a restart.
 		if !slices.Equal(trips, tripList{tick + time.Millisecond}) {
 			t.Errorf("the round trips are %v", trips)

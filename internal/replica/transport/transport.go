@@ -112,8 +112,6 @@ type Network interface {
 	// Link sets a peer's key and address, at any time. If either changes, the old
 	// connections end. With no address, the peer is neither dialled nor accepted. It does not wait for handlers.
 	Link(peer int, to Peer)
-	// Switched says that the network has left protocol version 1, so that no link is kept or made with a release that knows no other.
-	Switched()
 	// Post sets the notice that anyone may read with [Enquire], at any time.
 	Post(notice []byte)
 	// Start listens and begins to dial. It does not wait for any peer.
@@ -147,13 +145,13 @@ type Config struct {
 	Genesis [32]byte
 	// Preface begins every notice that is posted.
 	Preface []byte
-	Log     *slog.Logger // Nil logs nothing.
+	// Probe, unless it is nil, is put to each node that dials this process.
+	Probe *Probe
+	Log   *slog.Logger // Nil logs nothing.
 }
 
 // A Transport is a [Network] over TCP and TLS.
 type Transport struct {
-	switched atomic.Bool // See firstrelease.go.
-
 	config Config
 	key    [32]byte
 	log    *slog.Logger
@@ -193,7 +191,7 @@ var _ Network = (*Transport)(nil)
 // A peer is everything that we keep about one other process.
 type peer struct {
 	Peer
-	firstRelease atomic.Bool // As of its last handshake.
+	outdated atomic.Pointer[uint64] // The process that gets no link, if there is one. See outdated.go.
 
 	transport *Transport
 	index     int // Of its node.

@@ -17,11 +17,7 @@ import (
 // A council process may come back on another disk, with another history. So a worker remembers the hash of the
 // highest block that it was given, and takes nothing from a new run of that process until it has shown the same block.
 
-const (
-	anchorFile = "last-block"
-	// anchoredVersion is the first whose releases know this. It is not the network's version that counts.
-	anchoredVersion = 3
-)
+const anchorFile = "last-block"
 
 // An origin ends a reply. It names the council process's run, which is never 0, and has the hashes of the first and the last block.
 type origin struct {
@@ -67,7 +63,7 @@ func (t *Tail) checkRun(ctx context.Context, run uint64) error {
 	t.mu.Lock()
 	own := t.anchor
 	t.mu.Unlock()
-	if own.height > 0 && run != 0 {
+	if own.height > 0 {
 		reply, err := t.call(ctx, t.request(own.height))
 		switch {
 		case err != nil:

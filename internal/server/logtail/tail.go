@@ -36,7 +36,7 @@ type tailReply struct {
 	blocks []consensus.Block
 	// handovers follow the epoch that the worker knows, so it has the keys before the blocks that need them.
 	handovers []protocol.Handover
-	origin    origin // zero from an earlier release
+	origin    origin
 }
 
 func (t tailReply) encode() []byte {
@@ -96,8 +96,7 @@ func serveTail(n *replica.Node, readers *Readers, request []byte) ([]byte, error
 	log, r := n.Orderer.Log(), wire.NewReader(request)
 	from := r.Uint()
 	epoch := r.Uint32()
-	latest := readers.hear(r)
-	if err := r.Done(); err != nil {
+	if err := readers.hear(r, n.Log); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), replica.RetryInterval)
@@ -132,11 +131,8 @@ func serveTail(n *replica.Node, readers *Readers, request []byte) ([]byte, error
 			reply.blocks = nil // They have just been pruned, or damaged.
 		}
 	}
-	data, err := readers.end(n.Folder, n.Log, reply.encode(), latest > 0)
-	if err == nil && latest >= anchoredVersion {
-		data = source.append(data)
-	}
-	return data, err
+	reply.origin = source
+	return end(reply, n.Folder), nil
 }
 
 // A Tail is a worker's view of its council process's log. It is believed, since both have one operator.
@@ -147,8 +143,6 @@ type Tail struct {
 	fatal  func(error)
 	net    *protocol.Network // for its rosters, which all configuration versions share
 	links  transport.Network
-	// plainUntil is until when its requests go without its versions.
-	plainUntil atomic.Pointer[time.Time]
 	// leased is until when the council process may be taken to be ready.
 	leased    atomic.Pointer[time.Time]
 	replies   watermark.Height // counts the replies at the head
@@ -171,7 +165,6 @@ type Tail struct {
 func New(c *config.Node, links transport.Network) *Tail {
 	t := &Tail{self: c.ID, worker: c.Worker, net: c.Network, links: links, blocks: map[uint64]consensus.Block{}, fetching: make(chan struct{}, 1), covering: make(chan struct{}, 1), examining: make(chan struct{}, maxExamining)}
 	t.leased.Store(new(time.Time))
-	t.plainUntil.Store(new(time.Time))
 	return t
 }
 
@@ -231,7 +224,7 @@ func (t *Tail) ask(ctx context.Context, from uint64) (tailReply, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.status = reply.status
-	if last := len(reply.blocks) - 1; last >= 0 && reply.origin.run != 0 && reply.blocks[last].Height > t.anchor.height {
+	if last := len(reply.blocks) - 1; last >= 0 && reply.blocks[last].Height > t.anchor.height {
 		t.anchor = anchor{height: reply.blocks[last].Height, hash: reply.origin.last}
 	}
 	for _, block := range reply.blocks {

@@ -2,7 +2,6 @@ package logtail
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -17,18 +16,10 @@ import (
 
 // A worker signs with its authority's key, so it must not be given a block that it would take by the wrong rules. Each request
 // therefore ends with the worker's versions, and each reply with that of the council process's folder, to which the worker
-// raises its own before it takes the blocks. The first release knows neither ending, and is refused once that folder is raised.
+// raises its own before it takes the blocks.
 
-const (
-	// plainPeriod is how long a worker leaves the ending off, after a council process of the first release has refused it.
-	plainPeriod = time.Second
-	// plainMemory is how long a request without the ending shows that some worker runs the first release.
-	plainMemory = 2 * time.Second
-	// refusalLogInterval is the least time between two log lines about such a worker.
-	refusalLogInterval = time.Minute
-)
-
-var errFirstRelease = errors.New("a worker runs an earlier release than its authority's folder allows, and gets no blocks until it is upgraded")
+// refusalLogInterval is the least time between two log lines about an outdated worker.
+const refusalLogInterval = time.Minute
 
 // A folder is what this package needs of a [replica.DataFolder].
 type folder interface {
@@ -43,7 +34,6 @@ type Readers struct {
 
 	mu       sync.Mutex
 	byWorker [transport.MaxWorker + 1]replica.Versions
-	plainAt  time.Time
 	loggedAt time.Time
 }
 
@@ -52,9 +42,6 @@ func (all *Readers) Versions(workers []int) replica.Versions {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	least := replica.Versions{Latest: protocol.Version, Ready: protocol.Version}
-	if time.Since(all.plainAt) < plainMemory {
-		return replica.Versions{Latest: protocol.FirstVersion, Ready: protocol.FirstVersion}
-	}
 	for _, worker := range workers {
 		least.Latest = min(least.Latest, max(all.byWorker[worker].Latest, protocol.FirstVersion))
 		least.Ready = min(least.Ready, max(all.byWorker[worker].Ready, protocol.FirstVersion))
@@ -62,20 +49,25 @@ func (all *Readers) Versions(workers []int) replica.Versions {
 	return least
 }
 
-// hear takes the ending of a request, and returns the latest version that the worker knows, or 0 if it has no ending.
-func (all *Readers) hear(r *wire.Reader) (latest int) {
+// hear takes the ending of a request, and fails if the worker is outdated. Release 49ec826 sends none.
+func (all *Readers) hear(r *wire.Reader, log *slog.Logger) error {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if r.Len() == 0 {
-		all.plainAt = time.Now()
-		return 0
+	if r.Len() > 0 {
+		worker := r.UpTo(transport.MaxWorker)
+		all.byWorker[worker] = replica.Versions{
+			Latest: int(r.Uint32()),
+			Ready:  int(r.Uint32()),
+		}
+		if all.byWorker[worker].Latest >= protocol.OldestPeerVersion {
+			return r.Done()
+		}
 	}
-	worker := r.UpTo(transport.MaxWorker)
-	all.byWorker[worker] = replica.Versions{
-		Latest: int(r.Uint32()),
-		Ready:  int(r.Uint32()),
+	if time.Since(all.loggedAt) >= refusalLogInterval {
+		all.loggedAt = time.Now()
+		log.Error("refusing a worker", "err", transport.ErrOutdated)
 	}
-	return max(all.byWorker[worker].Latest, protocol.FirstVersion)
+	return transport.ErrOutdated
 }
 
 // heed raises the council process's folder for any switch in a block that does not leave it behind. That has the readiness
@@ -100,47 +92,21 @@ func heed(own folder, net *protocol.Network, self protocol.NodeID, block consens
 }
 
 // end finishes a reply. It must come after the blocks have been read, so that the folder's version is no older than they are.
-func (all *Readers) end(own folder, log *slog.Logger, reply []byte, versioned bool) ([]byte, error) {
-	version := own.Version()
-	if versioned {
-		return wire.AppendUint(reply, version), nil
-	}
-	if version == protocol.FirstVersion {
-		return reply, nil
-	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if time.Since(all.loggedAt) >= refusalLogInterval {
-		all.loggedAt = time.Now()
-		log.Error("refusing a worker", "err", errFirstRelease)
-	}
-	return nil, errFirstRelease
+func end(reply tailReply, own folder) []byte {
+	return reply.origin.append(wire.AppendUint(reply.encode(), own.Version()))
 }
 
-// call sends a request with the worker's versions, or without if the council process cannot read them.
+// call sends a request with the worker's versions.
 func (t *Tail) call(ctx context.Context, request []byte) (tailReply, error) {
-	if time.Now().After(*t.plainUntil.Load()) {
-		ending := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, t.worker), protocol.Version), t.folder.Version())
-		data, err := t.links.Call(ctx, int(t.self), replica.TopicTail, append(request[:len(request):len(request)], ending...))
-		if _, refused := errors.AsType[transport.RemoteError](err); !refused {
-			return t.take(data, err)
-		}
-		t.plainUntil.Store(new(time.Now().Add(plainPeriod)))
-	}
+	request = wire.AppendUint(wire.AppendUint(wire.AppendUint(request, t.worker), protocol.Version), t.folder.Version())
 	data, err := t.links.Call(ctx, int(t.self), replica.TopicTail, request)
-	return t.take(wire.AppendUint(data, protocol.FirstVersion), err)
-}
-
-func (t *Tail) take(data []byte, err error) (tailReply, error) {
 	if err != nil {
 		return tailReply{}, err
 	}
 	r := wire.NewReader(data)
 	reply := readTailReply(r)
 	version := int(r.Uint32())
-	if r.Len() > 0 {
-		reply.origin = readOrigin(r)
-	}
+	reply.origin = readOrigin(r)
 	if err := r.Done(); err != nil {
 		return tailReply{}, err
 	}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -30,7 +29,7 @@ func (f *folderAt) Raise(version int) error {
 
 func (f *folderAt) Follow(version int) error { return f.Raise(version) }
 
-// A source is a council process. One with no readers runs the first release.
+// A source is a council process.
 type source struct {
 	transport.Network
 	folder  folderAt
@@ -38,22 +37,18 @@ type source struct {
 }
 
 func (s *source) Call(_ context.Context, _ int, _ transport.Topic, request []byte) ([]byte, error) {
-	r, reply := wire.NewReader(request), tailReply{ready: true}.encode()
+	r := wire.NewReader(request)
 	r.Uint()
 	r.Uint32()
-	var err error
-	if s.readers != nil {
-		reply, err = s.readers.end(&s.folder, slog.New(slog.DiscardHandler), reply, s.readers.hear(r) > 0)
-	}
-	if err := errors.Join(err, r.Done()); err != nil {
+	if err := s.readers.hear(r, slog.New(slog.DiscardHandler)); err != nil {
 		return nil, transport.RemoteError(err.Error())
 	}
-	return reply, nil
+	return end(tailReply{ready: true}, &s.folder), nil
 }
 
 func TestAWorkerGetsBlocksOnlyUnderAVersionThatItKnows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		council, own := &source{folder: 1}, folderAt(1)
+		council, own := &source{folder: 1, readers: new(Readers)}, folderAt(1)
 		var stopped error
 		tail := New(&config.Node{Network: cast.New().Net, Worker: 3}, council)
 		tail.folder = &own
@@ -63,32 +58,16 @@ func TestAWorkerGetsBlocksOnlyUnderAVersionThatItKnows(t *testing.T) {
 				t.Fatalf("%s: %v", when, err)
 			}
 		}
-		askPlainly := func() error {
-			_, err := council.Call(t.Context(), 0, replica.TopicTail, []byte{0, 0})
-			return err
-		}
 		want := func(when string, latest, ready int, workers ...int) {
 			if got := council.readers.Versions(workers); got.Latest != latest || got.Ready != ready {
 				t.Errorf("%s the workers have %+v", when, got)
 			}
 		}
-		ask("of the first release")
-
-		council.readers = new(Readers)
-		time.Sleep(2 * plainPeriod)
-		ask("of a later one")
+		ask("at first")
 		want("before the switch", protocol.Version, 1, 3)
 		want("with one that has not asked", 1, 1, 3, 4)
-		if err := askPlainly(); err != nil {
-			t.Errorf("before the switch a worker of the first release gets %v", err)
-		}
-		want("with one of the first release", 1, 1, 3)
 
 		council.folder = 2
-		if askPlainly() == nil {
-			t.Error("a worker of the first release gets blocks from a folder that has been raised")
-		}
-		time.Sleep(plainMemory)
 		ask("for the raised version")
 		ask("once more")
 		want("afterwards", protocol.Version, 2, 3)
@@ -98,4 +77,20 @@ func TestAWorkerGetsBlocksOnlyUnderAVersionThatItKnows(t *testing.T) {
 			t.Errorf("under a later version it gets %v, and stops with %v", err, stopped)
 		}
 	})
+}
+
+func TestOnlyAWorkerOfAnAdjacentReleaseGetsBlocks(t *testing.T) {
+	council := &source{folder: 1, readers: new(Readers)}
+	for release, c := range map[string]struct {
+		ending []byte
+		want   error
+	}{
+		"49ec826":  {nil, transport.RemoteError(transport.ErrOutdated.Error())},
+		"0856bba":  {[]byte{1, 2, 1}, transport.RemoteError(transport.ErrOutdated.Error())},
+		"68e3ceba": {[]byte{1, 3, 1}, nil},
+	} {
+		if _, err := council.Call(t.Context(), 0, replica.TopicTail, append([]byte{0, 0}, c.ending...)); !errors.Is(err, c.want) {
+			t.Errorf("a worker of %s gets %v", release, err)
+		}
+	}
 }

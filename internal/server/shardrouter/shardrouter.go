@@ -14,6 +14,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/server/placement"
 	"korvane.example/korvane/protocol"
@@ -69,7 +70,7 @@ func Connect(c *config.Node, log *slog.Logger) (*Router, error) {
 	peers[c.ID].Key = c.Keys.Info("", "").LinkKey // It may be retired, and still have blocks to decide.
 	links, err := transport.New(transport.Config{
 		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Host: c.Host, Genesis: c.Network.ID, Log: log,
-		Preface: c.Network.Seeds.Append(nil),
+		Preface: c.Network.Seeds.Append(nil), Probe: releaseProbe(c.Network),
 	})
 	if err != nil {
 		return nil, err
@@ -84,6 +85,15 @@ func Connect(c *config.Node, log *slog.Logger) (*Router, error) {
 		s.keys.Store(at, protocol.Key(peer.Key))
 	}
 	return s, nil
+}
+
+// releaseProbe returns nil for a network whose genesis no outdated release can read.
+func releaseProbe(net *protocol.Network) *transport.Probe {
+	if net.Original().ProtocolVersion() >= protocol.OldestPeerVersion {
+		return nil
+	}
+	request, refusal := consensus.ReleaseProbe()
+	return &transport.Probe{Topic: replica.TopicLog, Request: request, Refusal: transport.RemoteError(refusal)}
 }
 
 func (s *Router) holder(to, shard int) int {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/disk"
@@ -202,43 +201,20 @@ func leadsTo(file, network *protocol.Network) bool {
 // SaveGenesis writes a network's genesis with its handovers. It keeps any later ones that the file has, or retired keys would count again.
 // It replaces nothing but a genesis of the same network, or an empty file.
 func SaveGenesis(network *protocol.Network, path string) error {
-	_, err := saveGenesis(network, path, true)
-	return err
-}
-
-// SaveForEveryRelease is SaveGenesis for a network that is up to date. While that runs version 1, the first release may still be in
-// use, which refuses a file with moves. So it adds none to a file that has none, but writes a second file with them, and returns its path.
-func SaveForEveryRelease(network *protocol.Network, path string) (withMoves string, _ error) {
-	leftOut, err := saveGenesis(network, path, network.ProtocolVersion() > 1)
-	if err != nil || !leftOut {
-		return "", err
-	}
-	withMoves = strings.TrimSuffix(path, ".json") + ".moved.json"
-	return withMoves, SaveGenesis(network, withMoves)
-}
-
-func saveGenesis(network *protocol.Network, path string, withMoves bool) (leftOut bool, _ error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 		before, err := config.ReadCharter(path)
 		if err != nil || !leadsTo(before, network) {
-			return false, fmt.Errorf("%s is there already, and is not a genesis of this network: move it aside, or name another file", path)
+			return fmt.Errorf("%s is there already, and is not a genesis of this network: move it aside, or name another file", path)
 		}
 		if err := cmp.Or(before.Follow(network.HandoversAfter(0)...), network.Learn(before.HandoversAfter(0)...)); err != nil {
-			return false, fmt.Errorf("%s: %w", path, err)
+			return fmt.Errorf("%s: %w", path, err)
 		}
 		network.LearnMoves(before.EncodeMoves())
-		withMoves = withMoves || len(before.Moves) > 0
-	} else if err == nil && !info.Mode().IsRegular() {
-		withMoves = true // A pipe has nothing beside it.
 	}
 	genesis := network.Original().Genesis
 	genesis.Handovers = network.HandoversAfter(0)
 	genesis.Moves = network.KnownMoves()
-	leftOut = !withMoves && len(genesis.Moves) > 0
-	if leftOut {
-		genesis.Moves = nil
-	}
-	return leftOut, config.WritePublic(path, genesis)
+	return config.WritePublic(path, genesis)
 }
 
 // addWorker makes a worker's folder, with a copy of its authority's keys.
