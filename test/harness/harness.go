@@ -101,6 +101,7 @@ type Run struct {
 
 // Play replays a workload on a fresh cluster. It ends the test if a node crashes,
 // the replay does not finish, the record breaks a promise, or the history fails its audit.
+// The record and the history are judged even if the replay has failed, so that a broken promise cannot pass for a slow host.
 func Play(t testing.TB, w *workload.Workload, o Options) Run {
 	t.Helper()
 	binary, adjust := Korvane(t), o.Adjust
@@ -123,12 +124,7 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 	}
 	result, err := replay.Run(t.Context(), w, o.Options)
 	if result != nil {
-		if report := check.Record(w, result.Record, checks); err == nil && o.brokenBy(report) {
-			err = errors.New(report.String())
-		}
-		if err == nil {
-			err = auditHistory(t, o.History, o.CorruptLedger)
-		}
+		err = o.judge(t, check.Record(w, result.Record, checks), err)
 		if err != nil {
 			err = errors.Join(err, w.Save(filepath.Join(dir, "workload")), result.Record.Save(filepath.Join(dir, "record")))
 		}
@@ -137,6 +133,23 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 		t.Fatal(err)
 	}
 	return Run{result, o.Data}
+}
+
+// judge adds the verdicts on the record and the history to a replay's own failure, if it had one.
+func (o Options) judge(t testing.TB, report check.Report, failure error) error {
+	var broken error
+	switch beyond := func(f check.Finding) bool { return f.Violations > f.Unfinished }; {
+	case !o.brokenBy(report):
+	case failure == nil, slices.ContainsFunc(report.Findings, beyond):
+		broken = fmt.Errorf("THE RECORD BREAKS A PROMISE:\n%s", report)
+	default:
+		failure = fmt.Errorf("%w\nthe record shows only unfinished work:\n%s", failure, report)
+	}
+	audited := auditHistory(t, o.History, o.CorruptLedger)
+	if failure != nil && audited == nil {
+		failure = fmt.Errorf("%w\nthe history passes its audit", failure)
+	}
+	return errors.Join(broken, audited, failure)
 }
 
 // brokenBy reports whether a promise was broken that the record can judge.
@@ -150,7 +163,7 @@ func (o Options) brokenBy(report check.Report) bool {
 func auditHistory(t testing.TB, dir string, corrupt protocol.Group) error {
 	genesis, err := config.ReadGenesis(filepath.Join(dir, "genesis.json"))
 	if err != nil {
-		return err
+		return fmt.Errorf("there is no history to audit: %w", err)
 	}
 	a, err := audit.New(genesis, dir)
 	if err != nil {

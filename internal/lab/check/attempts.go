@@ -199,12 +199,12 @@ func (c *checker) checkAttempt(a *workload.Attempt) {
 		c.broke(Certificates, "cycle %d attempt %d has no digest", a.Cycle, a.Attempt)
 	}
 	if a.Verdict == workload.NoVerdict {
-		c.broke(Locks, "cycle %d attempt %d never got a certificate", a.Cycle, a.Attempt)
+		c.lacks(Locks, "cycle %d attempt %d never got a certificate", a.Cycle, a.Attempt)
 	}
 	for l, heard := range [2]workload.Applied{a.TitleNet, a.Reserve} {
 		switch {
 		case heard.Verdict == workload.NoVerdict || heard.Ms == workload.Never:
-			c.broke(Locks, "%s never resolved cycle %d attempt %d", ledgerNames[l], a.Cycle, a.Attempt)
+			c.lacks(Locks, "%s never resolved cycle %d attempt %d", ledgerNames[l], a.Cycle, a.Attempt)
 		case a.Verdict == workload.NoVerdict:
 			c.broke(Locks, "%s applied %s to cycle %d attempt %d without a certificate", ledgerNames[l], heard.Verdict, a.Cycle, a.Attempt)
 		case heard.Verdict != a.Verdict:
@@ -221,7 +221,7 @@ func (c *checker) timeCycles() {
 	for i := range slices.Backward(c.cycles) {
 		y := &c.cycles[i]
 		if y.commit == nil && c.number(i) >= c.first {
-			c.broke(Order, "cycle %d has no commit", c.number(i))
+			c.lacks(Order, "cycle %d has no commit", c.number(i))
 		} else if y.commit != nil {
 			for l, heard := range [2]workload.Applied{y.commit.TitleNet, y.commit.Reserve} {
 				if heard.Verdict == workload.NoVerdict || heard.Ms == workload.Never {

@@ -59,7 +59,7 @@ func (c *checker) checkFinalBalances() {
 		// A ledger on which nobody holds anything may have no lines at all.
 		holds := slices.ContainsFunc(books, func(b *book) bool { return b.closing() != (sum{}) })
 		if running := c.running(ledgerNames[l]); holds && listed < running {
-			c.broke(Certificates, "there are final balances from %d replicas of %s, but %d should be running", listed, ledgerNames[l], running)
+			c.lacks(Certificates, "there are final balances from %d replicas of %s, but %d should be running", listed, ledgerNames[l], running)
 		}
 	}
 }

@@ -48,11 +48,16 @@ var promises = []Finding{
 // examplesKept bounds what is said of each promise, as one fault can spoil millions of lines.
 const examplesKept = 10
 
+// unfinishedKept is how many of the examples may be of unfinished work, of which a run that was cut short has enough to hide all else.
+const unfinishedKept = 3
+
 // Finding is the verdict on one promise.
 type Finding struct {
-	Promise    Promise  `json:"promise"`
-	Statement  string   `json:"statement"`
-	Violations int      `json:"violations"`
+	Promise    Promise `json:"promise"`
+	Statement  string  `json:"statement"`
+	Violations int     `json:"violations"`
+	// Unfinished counts those of the violations which say only that something had not happened when the record ended.
+	Unfinished int      `json:"unfinished,omitempty"`
 	Examples   []string `json:"examples,omitempty"`
 }
 
@@ -89,6 +94,17 @@ func (v violations) broke(p Promise, format string, args ...any) {
 	f.Violations++
 	if len(f.Examples) < examplesKept {
 		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
+	}
+}
+
+// lacks is broke for something that had not happened when the record ended.
+func (v violations) lacks(p Promise, format string, args ...any) {
+	f := v.of(p)
+	f.Unfinished++
+	if f.Unfinished <= unfinishedKept {
+		v.broke(p, format, args...)
+	} else {
+		f.Violations++
 	}
 }
 
@@ -144,6 +160,7 @@ func Join(shares int, load func(share int) (*Summary, error), o Options) (Report
 	for i := range report.Findings {
 		f := &report.Findings[i]
 		f.Violations = c.of(f.Promise).Violations
+		f.Unfinished = c.of(f.Promise).Unfinished
 		f.Examples = c.of(f.Promise).Examples
 		report.Passed = report.Passed && f.Violations == 0
 	}

@@ -96,14 +96,14 @@ func (c *checker) matchEvents() []event {
 	for i := range c.w.Events {
 		e := event{Event: &c.w.Events[i], window: window{fromMs: c.w.Events[i].AtMs - earlyMs, toMs: workload.Never}}
 		if len(lines[e.ID]) == 0 {
-			c.broke(Events, "event %s has no line", e.ID)
+			c.lacks(Events, "event %s has no line", e.ID)
 			continue
 		}
 		line := lines[e.ID][0]
 		lines[e.ID] = lines[e.ID][1:]
 		switch {
 		case line.Result == workload.NoResult || line.AnsweredMs == workload.Never:
-			c.broke(Events, "event %s was never answered", e.ID)
+			c.lacks(Events, "event %s was never answered", e.ID)
 		case line.AnsweredMs < e.fromMs:
 			c.broke(Events, "event %s was answered at %v ms, before it was due at %v", e.ID, line.AnsweredMs, e.AtMs)
 		default:

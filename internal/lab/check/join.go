@@ -89,6 +89,7 @@ func (c *checker) add(s *Summary) {
 			c.broke(promise, "%s%s", label, example)
 		}
 		c.of(promise).Violations += found.Violations - len(found.Examples)
+		c.of(promise).Unfinished += found.Unfinished
 	}
 	c.w.Events = append(c.w.Events, s.Events...)
 	c.w.Faults = append(c.w.Faults, s.Faults...)

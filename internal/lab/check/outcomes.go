@@ -113,7 +113,7 @@ func (c *rowChecker) linesByRow() []*workload.Outcome {
 	}
 	for i, o := range lines {
 		if o == nil {
-			c.broke(Obligations, "row %d has no line", i+1)
+			c.lacks(Obligations, "row %d has no line", i+1)
 		}
 	}
 	return lines
@@ -130,7 +130,7 @@ func (c *rowChecker) checkAnswer(t *workload.Trade, o *workload.Outcome) bool {
 	}
 	switch {
 	case o.Answer == workload.Unanswered:
-		c.broke(Obligations, "row %d was never answered", o.Row)
+		c.lacks(Obligations, "row %d was never answered", o.Row)
 	case o.Answer == workload.Refused && o.Fate != workload.NoFate:
 		c.broke(Obligations, "row %d was refused, and yet %s", o.Row, o.Fate)
 	case o.Answer == workload.Refused:
@@ -152,7 +152,7 @@ func (c *rowChecker) place(ob *obligation) {
 	carry := int64(c.w.CarryCycles)
 	due := c.due(ob.saved.toMs)
 	if !o.Fate.Ended() {
-		c.broke(Obligations, "%s was acknowledged, but neither settled nor rejected", ob)
+		c.lacks(Obligations, "%s was acknowledged, but neither settled nor rejected", ob)
 		return
 	}
 	if o.Cycle < c.base || o.Cycle > c.lastCycle() {

@@ -36,6 +36,8 @@ const (
 	defaultTimeout = 90 * time.Second
 	// salvageTimeout takes its place once the replay has failed, and only writes what there is.
 	salvageTimeout = 3 * time.Second
+	// exportTimeout is the least for the export, since only an audit can tell a slow host from a broken promise.
+	exportTimeout = 20 * time.Second
 )
 
 // Options say where and how a workload is played. The zero value plays it quietly on a
@@ -48,7 +50,7 @@ type Options struct {
 	// Clients is how many separate SDK clients send the obligations. With zero, one gathers every member's rows.
 	Clients int
 
-	// History is a folder to which to export the cluster's history at the end, with its genesis.
+	// History is a folder to which to export the cluster's history at the end, with its genesis. That is tried after a failure too.
 	History string
 
 	// Data is a folder in which to make the local cluster and leave it. Otherwise it is temporary.
@@ -239,8 +241,9 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 	if err := r.prepare(playing); err != nil {
 		return nil, err
 	}
-	if result, err = r.playAndCollect(ctx, playing, fail); err == nil && o.History != "" && r.first() {
-		err = r.export(ctx, genesisPath)
+	if result, err = r.playAndCollect(ctx, playing, fail); result != nil && o.History != "" && r.first() {
+		r.timeout = max(r.timeout, exportTimeout)
+		err = errors.Join(err, r.export(ctx, genesisPath))
 	}
 	return result, err
 }

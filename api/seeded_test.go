@@ -1,0 +1,3 @@
+package api
+
+import _ "korvane.example/korvane/test/seeded"

@@ -1,0 +1,3 @@
+package textfile
+
+import _ "korvane.example/korvane/test/seeded"

@@ -1,0 +1,3 @@
+package search
+
+import _ "korvane.example/korvane/test/seeded"

@@ -1,0 +1,3 @@
+package netting
+
+import _ "korvane.example/korvane/test/seeded"

@@ -1,0 +1,3 @@
+package check
+
+import _ "korvane.example/korvane/test/seeded"

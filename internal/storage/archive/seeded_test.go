@@ -1,0 +1,3 @@
+package archive
+
+import _ "korvane.example/korvane/test/seeded"

@@ -1,0 +1,3 @@
+package blob
+
+import _ "korvane.example/korvane/test/seeded"

@@ -1,0 +1,3 @@
+package index
+
+import _ "korvane.example/korvane/test/seeded"

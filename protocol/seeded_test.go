@@ -1,0 +1,3 @@
+package protocol
+
+import _ "korvane.example/korvane/test/seeded"
