@@ -102,8 +102,12 @@ func (n *Network) BoundsNetting() bool { return n.ProtocolVersion() >= 3 }
 func (n *Network) PacksSnapshots() bool { return n.ProtocolVersion() >= 3 }
 
 // NetsMoreFairly reports whether a carried delivery may displace several newer debits, exchanges by age follow the urgent ones, and netting
-// knows which obligations are near their last tries. An audit then repeats the search for a choice that needs an excuse.
+// knows which obligations are near their last tries.
 func (n *Network) NetsMoreFairly() bool { return n.ProtocolVersion() >= 3 }
+
+// RepeatsExcusedSearches reports whether an audit repeats the search for a choice that blames netting's budget or a bug.
+// Only version 3 does. Later ones list such a choice, so that their audits need no copy of their search.
+func (n *Network) RepeatsExcusedSearches() bool { return n.ProtocolVersion() == 3 }
 
 // EndsWaitsEarly reports whether a credit ends a ledger transaction's wait for a lock, and a void row takes back what waits.
 func (n *Network) EndsWaitsEarly() bool { return n.ProtocolVersion() >= 3 }

@@ -38,6 +38,9 @@ func ofFirstRelease(state tls.ConnectionState) bool {
 func (in *inbound) knownOutdated() bool {
 	refused := in.peer.outdated.Load()
 	if ofFirstRelease(in.secure.ConnectionState()) || refused != nil && *refused == in.Process {
+		if in.peer.own() && in.peer.worker != 0 && in.peer.room.complaints.allow() { // It may never be dialled.
+			in.peer.log.Error("refusing a worker", "err", ErrOutdated)
+		}
 		return true
 	}
 	in.peer.outdated.CompareAndSwap(refused, nil)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/consensus"
@@ -19,7 +18,7 @@ type councilProcess struct {
 }
 
 func (c councilProcess) Call(context.Context, int, transport.Topic, []byte) ([]byte, error) {
-	return wire.AppendUint(c.reply.encode(), protocol.Version), nil
+	return end(*c.reply, new(folderAt(protocol.Version))), nil
 }
 
 // A shard's last holder may have signed answers to blocks of which the new one has not even heard.

@@ -14,10 +14,12 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A recordedChoice is a [council.Chooser] that searches only to check an excuse. It holds what the history says that an attempt
+// A recordedChoice is a [council.Chooser] that searches only to check an excuse of version 3. It holds what the history says that an attempt
 // excluded to the rules, by its own arithmetic. The proposal's digest then shows that this is what the nodes chose.
 type recordedChoice struct {
 	encoded []byte // from the audit record that is being played
+	// searches reports whether the rules of the cycle that is being settled have an excuse checked by the search.
+	searches func() bool
 	// passesOver says that the choice leaves an exchange by age unmade, with no excuse but its word that urgent obligations moved others.
 	passesOver bool
 }
@@ -32,7 +34,7 @@ func (r *recordedChoice) Choose(book netting.Book, request netting.Request) nett
 	r.encoded = next.Rest() // An attempt that sweeps may choose again.
 	c := newChoice(book, request, &fit)
 	err := c.check()
-	if err == nil {
+	if err == nil && r.searches() {
 		err = c.checkExcuses()
 	}
 	if err != nil {
@@ -44,9 +46,14 @@ func (r *recordedChoice) Choose(book netting.Book, request netting.Request) nett
 
 func hasExcuse(fit *netting.Fit) bool { return len(fit.Spenders) > 0 || fit.Mended }
 
+func (c *councilAudit) repeatsSearches() bool {
+	c.settlingRules = c.Network().ForCycle(c.Settled()+1, c.settlingRules)
+	return c.settlingRules.RepeatsExcusedSearches()
+}
+
 // maySearch reports whether the present block's choice has an excuse that can be checked.
 func (c *councilAudit) maySearch() bool {
-	if c.Marks().Len() == 0 || !c.Network().NetsMoreFairly() {
+	if c.Marks().Len() == 0 || !c.repeatsSearches() {
 		return false
 	}
 	fit, err := wire.Parse(c.recorded.encoded, council.ReadChoice)
@@ -55,7 +62,7 @@ func (c *councilAudit) maySearch() bool {
 
 // checkExcuses takes an excuse only if the search gives that very choice.
 func (c *choice) checkExcuses() error {
-	if !c.request.Fairer || !hasExcuse(c.Fit) {
+	if !hasExcuse(c.Fit) {
 		return nil
 	}
 	request := c.request

@@ -271,7 +271,7 @@ func TestALongChoiceIsRecordedInPieces(t *testing.T) {
 	}
 }
 
-func TestAFalseExcuseFailsTheAudit(t *testing.T) {
+func TestAFalseExcuseOfVersionThreeFailsTheAudit(t *testing.T) {
 	for name, excuse := range map[string]func(*netting.Fit){
 		"a spender":       func(f *netting.Fit) { f.Spenders = []protocol.Member{2} },
 		"a bug":           func(f *netting.Fit) { f.Mended = true },
@@ -281,7 +281,7 @@ func TestAFalseExcuseFailsTheAudit(t *testing.T) {
 			f.Unsearched = true
 		},
 	} {
-		w, trades := contested(t)
+		w, trades := contested(t, func(g *protocol.Genesis) { g.Version = 3 })
 		w.Modify(trades[5], protocol.BuyerParty, protocol.Conditions{Urgent: true})
 		w.CheckBalances()
 		w.Run()
@@ -297,11 +297,46 @@ func TestAFalseExcuseFailsTheAudit(t *testing.T) {
 	}
 }
 
+// Another release's search may spend its budget where this one's does not. The audit lists that excuse, and still takes no other.
+func TestTheLatestVersionsAuditNeedsNoSearch(t *testing.T) {
+	for says, c := range map[string]struct {
+		excuse func(*netting.Fit)
+		passes bool
+	}{
+		"cyd spent their share":           {func(f *netting.Fit) { f.Spenders = []protocol.Member{2} }, true},
+		"worked around a bug":             {func(f *netting.Fit) { f.Mended = true }, true},
+		"is owed the place of position 4": {func(f *netting.Fit) { f.Spenders = []protocol.Member{0} }, false},
+	} {
+		w, _ := contested(t)
+		w.CheckBalances()
+		w.Run()
+		w.SetChooser(otherSearch{excludes: []int{1, 3}, edit: c.excuse})
+		w.Settle()
+		if report := exportOf(t, w).audit(); report.Passed != c.passes || !strings.Contains(report.String(), says) {
+			t.Errorf("want %q: %v", says, report)
+		}
+	}
+}
+
+// The cycle was open under version 3, and is settled after the switch.
+func TestAnExcuseIsCheckedByTheRulesOfItsCycle(t *testing.T) {
+	w, _ := contested(t, func(g *protocol.Genesis) { g.Version = 3 })
+	w.CheckBalances()
+	w.Run()
+	w.SetChooser(otherSearch{excludes: []int{1, 3}, edit: func(f *netting.Fit) { f.Mended = true }})
+	w.Enact(protocol.SetVersion{Version: 4})
+	w.Run()
+	if report := exportOf(t, w).audit(); report.Passed || !strings.Contains(report.String(), "the search does not bear that out") {
+		t.Error(report)
+	}
+}
+
 // Cyd and Dee save a book that spends their part of the budget.
 func TestATrueExcusePassesTheAudit(t *testing.T) {
 	t.Parallel()
-	for _, drafted := range []bool{false, true} {
-		w, parts := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 }), hostilebook.Strangers(2, 1)
+	for i := range 4 {
+		drafted, version := i%2 == 1, []int{3, protocol.Version}[i/2]
+		w, parts := story.New(t, func(g *protocol.Genesis) { g.Shards, g.Version = 1, version }), hostilebook.Strangers(2, 1)
 		if drafted {
 			w.DraftEveryBook()
 		}
@@ -329,7 +364,7 @@ func TestATrueExcusePassesTheAudit(t *testing.T) {
 		report, err := a.Run(t.Context())
 		must(t, err)
 		if cost := w.Council.Cycle(1).Netting; !cost.Bound() || !report.Passed {
-			t.Errorf("drafted %t: netting cost %+v, and the audit says: %v", drafted, cost, report)
+			t.Errorf("version %d, drafted %t: netting cost %+v, and the audit says: %v", version, drafted, cost, report)
 		}
 	}
 }

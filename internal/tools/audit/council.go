@@ -28,7 +28,8 @@ type councilAudit struct {
 	// own finds the council's cuts as a shard's are found.
 	own vetter
 	// recorded gives the council the choices in its audit log, in place of the search.
-	recorded recordedChoice
+	settlingRules *protocol.Network // as of the last choice
+	recorded      recordedChoice
 
 	// cancelled has the cancellations that were saved for each cycle that is tallied and whose commit has not been
 	// checked. There can be two, since one block may commit a cycle and net the next.
@@ -249,7 +250,7 @@ func (c *councilAudit) play(b *loaded) error {
 	// A cycle's certificates must go to both ledgers alike, and a reservation's to one.
 	var verdicts [len(protocol.Groups)][]protocol.Certificate
 	open := c.Closed() + 1
-	c.recorded = recordedChoice{encoded: b.Choice}
+	c.recorded = recordedChoice{encoded: b.Choice, searches: c.repeatsSearches}
 	instructions := c.Apply(b.Height, b.entries)
 	c.limits.take(b.entries, open, c.Closed()+1)
 	c.outages.take(b.entries, open, c.cycle, c.Network())
