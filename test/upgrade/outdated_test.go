@@ -29,6 +29,7 @@ func TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce(t *testing.T) 
 			t.Parallel()
 			r := startOutdated(t, version)
 			open := r.openBusiness()
+			r.settle()
 			before := open.answers()
 
 			replica := protocol.TitleNet.Node(1)
