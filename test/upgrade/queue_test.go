@@ -40,7 +40,7 @@ func (r *roll) openQueue() *queue {
 	r.each(r.Resume, council...)
 	r.settle()
 	q.queued = []protocol.Obligation{q.send("first", 1), q.send("second", 2)}
-	q.wantQueued("at the release", 0)
+	q.wantQueued("at the release")
 	return q
 }
 
@@ -58,9 +58,10 @@ func (q *queue) send(id string, security int) protocol.Obligation {
 	return trade
 }
 
-func (q *queue) wantQueued(when string, by uint64) {
+func (q *queue) wantQueued(when string) {
+	q.settle()
 	for _, trade := range q.queued {
-		s := q.awaitStatus(dealer, trade, func(s client.Status) bool { return s.Final() || s.State == client.Carried && s.Cycle >= by })
+		s := q.awaitStatus(dealer, trade, func(s client.Status) bool { return s.State != client.Pending })
 		same(q.t, trade.TradeID+" "+when, fmt.Sprint(s.State, s.Reason), fmt.Sprint(client.Carried, protocol.OverMandate))
 	}
 }

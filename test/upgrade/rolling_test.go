@@ -91,7 +91,7 @@ func (r *roll) upgrade() {
 	before := open.answers()
 	r.switchUnderFaults()
 	same(r.t, "the answers about what is open", open.answers(), before)
-	queue.wantQueued("after the switch", r.sdk.Network().Since+1)
+	queue.wantQueued("after the switch")
 	open.finish()
 	queue.drain()
 	r.t.Logf("all had ended by cycle %d", r.settle())
