@@ -3,6 +3,8 @@
 //
 //	market workload [flags] DIR
 //	market waits WORKLOAD RECORD FROM-TO...
+//	market tally WORKLOAD RECORD
+//	market cycles TALLY...
 //	market steps [flags] DIR RATE:SECONDS...
 //	market saved WORKLOAD RECORD FROM-TO...
 //	market reads [flags] GENESIS
@@ -29,11 +31,16 @@ func main() {
 	debug.SetGCPercent(20)
 	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO [FROM-TO ...] |\n" +
 		"market reads [flags] GENESIS | market steps [flags] DIR RATE:SECONDS [RATE:SECONDS ...] | market saved WORKLOAD RECORD FROM-TO [FROM-TO ...] |\n" +
+		"market tally WORKLOAD RECORD | market cycles TALLY [TALLY ...] |\n" +
 		capacityUsage + " |\n" + rehearseUsage)
 	if args := os.Args[1:]; len(args) > 1 && args[0] == "workload" {
 		err = makeWorkload(args[1:])
 	} else if len(args) > 2 && args[0] == "waits" {
 		err = printWaits(args[1], args[2], args[3:])
+	} else if len(args) == 3 && args[0] == "tally" {
+		err = writeTally(os.Stdout, args[1], args[2])
+	} else if len(args) > 1 && args[0] == "cycles" {
+		err = printCycles(os.Stdout, args[1:])
 	} else if len(args) > 1 && args[0] == "reads" {
 		debug.SetGCPercent(400)
 		err = timeReads(args[1:])

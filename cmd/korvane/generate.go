@@ -39,6 +39,8 @@ and a burst before each cut-off. At the default size a cycle nets to about 12,00
   fails      round lots; a quarter of the securities accounts have 90% of their need
   ninety     round lots, funded like tight
   cash10     round lots; members have 10% of the cash that they need
+  close      as brief, with one cycle like issue; then, in the second half of the
+             cycles, a third of the obligations come in the last 10 s
 
 With --late, that share of any shape's obligations can settle only because of a deposit,
 of bonds or of cash, that is sent in the last --late-ms before the cut-off.

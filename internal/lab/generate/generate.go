@@ -37,10 +37,11 @@ const (
 	Fails    Shape = "fails"    // Round lots. Cash is ample, and a quarter of the securities accounts have 90% of their need.
 	Ninety   Shape = "ninety"   // Round lots, funded as in Tight.
 	Cash10   Shape = "cash10"   // Round lots. Members have just the securities that they need, and 10% of the cash.
+	Close    Shape = "close"    // As Brief, with one new issue. In the second half of the cycles, a third of the rows come last.
 )
 
 // Shapes lists every shape.
-var Shapes = []Shape{Brief, Cascade, Dealer, Tight, Gridlock, Margin, Messy, Auction, Issue, Squeeze, Fails, Ninety, Cash10}
+var Shapes = []Shape{Brief, Cascade, Dealer, Tight, Gridlock, Margin, Messy, Auction, Issue, Squeeze, Fails, Ninety, Cash10, Close}
 
 // Faults is a kind of fault schedule.
 type Faults string
@@ -84,7 +85,7 @@ func Defaults(shape Shape) Options {
 		Shape: shape, Members: 600, Securities: 3000, Obligations: 40000, Cycles: 12, CycleMs: 5000,
 		CarryCycles: 3, Exclusion: workload.ExcludeObligation, LateMs: 100, Skew: 1.37, Seed: 1, Faults: NoFaults,
 	}
-	if shape == Brief || shape == Margin || shape == Messy || shape == Auction {
+	if shape == Brief || shape == Margin || shape == Messy || shape == Auction || shape == Close {
 		o.Short = 0.03
 	}
 	return o
@@ -180,6 +181,8 @@ func (m *market) tradeCycle() {
 		m.stageAuction(m.Obligations / 3)
 	case Issue:
 		m.stageIssue(m.Obligations / 2)
+	case Close:
+		m.stageClose(full)
 	case Margin:
 		m.stormMargin(m.Obligations / 8)
 	case Messy:

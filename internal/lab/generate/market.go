@@ -66,6 +66,7 @@ type market struct {
 	id        []byte // Room in which to spell an id.
 	opening   map[account]int64
 	freeFrom  map[account]int // The cycle from which a staged account may be lent again.
+	issuer    account         // The first seller of the new issue in Close.
 }
 
 func newMarket(o Options, w *workload.Workload) *market {
@@ -89,6 +90,9 @@ func newMarket(o Options, w *workload.Workload) *market {
 	m.securityOdds = zipf(o.Securities, o.Skew)
 	for range o.Securities + 1 {
 		m.prices = append(m.prices, 8000+m.random.Int64N(4000))
+	}
+	if o.Shape == Close {
+		m.reserveIssue()
 	}
 	m.leaveOtherShares()
 	return m
@@ -172,6 +176,9 @@ func (m *market) between(from, to float64) float64 {
 }
 
 func (m *market) anyTime() float64 {
+	if m.rushed() {
+		return m.rushTime(1.0 / 3)
+	}
 	if m.chance(burstRows) {
 		return m.between(1-burstTime, 1)
 	}

@@ -33,13 +33,16 @@ func (m *market) stageAuction(n int) {
 	}
 }
 
-// stageIssue adds up to n rows that resell one bond along chains. They all begin at one account, which has four fifths
-// of what it sells. Nobody else on a chain holds any.
+// stageIssue adds a new issue of up to n rows, in a bond of the share's own.
 func (m *market) stageIssue(n int) {
-	first, found := m.endow(0)
-	if !found {
-		return
+	if first, found := m.endow(0); found {
+		m.resell(first, n)
 	}
+}
+
+// resell adds up to n rows that resell one bond along chains. They all begin at one account, which has four fifths
+// of what it sells. Nobody else on a chain holds any.
+func (m *market) resell(first account, n int) {
 	var sold int64
 	for n > 0 {
 		from, quantity := first, 10*m.lot()
