@@ -56,16 +56,20 @@ func TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce(t *testing.T) 
 			}
 			open.finish()
 			r.exportAndAudit(r.new)
-
-			// An operator's slip: the old program on an empty folder, which does not show that the network has switched.
-			must(t, r.Wipe(straggler))
-			r.Configure(straggler, localnet.NodeOptions{Binary: r.old})
-			must(t, r.StartNode(straggler))
-			r.awaitLog(r.LogPath(1), outdated)
-			r.wantUnheard(1, straggler)
-			must(t, r.Kill(straggler))
+			if version == protocol.FirstVersion {
+				r.wantNoLinkAfterTheSwitch()
+			}
 		})
 	}
+}
+
+// wantNoLinkAfterTheSwitch starts the first release on an empty folder. Later ones stop when they hear of a switch, but it would sign on.
+func (r *roll) wantNoLinkAfterTheSwitch() {
+	must(r.t, r.Wipe(straggler))
+	r.Configure(straggler, localnet.NodeOptions{Binary: r.old})
+	must(r.t, r.StartNode(straggler))
+	r.awaitLog(r.LogPath(1), outdated)
+	r.wantUnheard(1, straggler)
 }
 
 func startOutdated(t *testing.T, version int) *roll {

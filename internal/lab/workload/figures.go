@@ -97,7 +97,7 @@ func Summarize(w *Workload, rec *Record) Figures {
 func (t *RowTotals) Figures(w *Workload, rec *Record) Figures {
 	f := Figures{
 		Rows: t.Rows, Refused: t.Refused, Obligations: t.Obligations, Settled: t.Settled, Rejected: t.Rejected,
-		Attempts: len(rec.Attempts), Acknowledgement: spreadOfCounts(t.Waits),
+		Attempts: len(rec.Attempts), Acknowledgement: SpreadOfCounts(t.Waits),
 	}
 	if t.Obligations > 0 {
 		f.FirstCycleByCount = float64(t.Prompt) / float64(t.Obligations)
@@ -211,11 +211,11 @@ func SpreadOf(waits []float64) Spread {
 	for _, ms := range waits {
 		counts[toMicrosecond(ms)]++
 	}
-	return spreadOfCounts(counts)
+	return SpreadOfCounts(counts)
 }
 
-// spreadOfCounts sums up waits, given how often each length occurred.
-func spreadOfCounts(counts map[float64]int) (s Spread) {
+// SpreadOfCounts sums up waits, given how often each length occurred.
+func SpreadOfCounts(counts map[float64]int) (s Spread) {
 	for _, count := range counts {
 		s.Count += count
 	}
