@@ -38,11 +38,15 @@ const lastVersion = 3
 
 // openOffice starts a network at that version, in which Ada has cash and Bob has bonds.
 func openOffice(t *testing.T, program string) (*office, *localnet.Cluster) {
+	return openOfficeOn(t, program, localnet.Options{})
+}
+
+func openOfficeOn(t *testing.T, program string, nodes localnet.Options) (*office, *localnet.Cluster) {
 	g := protocol.DefaultGenesis("office")
 	g.Version, g.CycleMS, g.CarryCycles = lastVersion, 2000, 1000
 	g.Members, g.Securities = []protocol.MemberInfo{{Name: "Ada"}, {Name: "Bob"}}, []string{bond}
 	g.Venues = []protocol.VenueInfo{{Name: "XAMS", Limit: 1000}, {Name: "XPAR", Limit: 1000}}
-	local := harness.Cluster(t, g, localnet.Options{})
+	local := harness.Cluster(t, g, nodes)
 	if left := time.Until(protocol.DateOf(time.Now()).AddDays(1).Midnight()); left < hung {
 		time.Sleep(left) // A new day would renew the gateway's sums.
 	}
