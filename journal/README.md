@@ -117,6 +117,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [106 Outages by time](106-outages-by-time.md) | An outage keeps its time when the schedule changes, and reaches a day ahead; a backlog that shrinks uses up no tries |
 | [106a Refits and shares](106a-refits-and-shares.md) | What a sweep cures is fitted again and recorded; only operators see the share of value that settled |
 | [107 The manual's layout](107-the-manuals-layout.md) | Move the pages by reader, and generate the reference with one command | Taking 0579c5ac's pages; a test that writes in each package | The README went from 3,368 words to under 800 |
+| [108 What to deposit](108-what-to-deposit.md) | The console's figure is funding's sums over the carried list, counted apart from the cycle | Sums at the commit; each member's own count (both reasoned) | It is exact, and costs a cycle nothing | |
 | [100 Kinds of rows and of changes](100-kinds-of-rows-and-changes.md) | One `RowKind` with exhaustive switches, and one table of changes | A type for each kind; the `exhaustive` linter (both reasoned) | No byte changes, and intake is as fast |
 | [100a A newly started council](100a-a-newly-started-council.md) | It confirms nothing until a ledger, or three peers, have answered | Waiting in every group; refusing every write meanwhile (both reasoned) | Holds and revocations must still land |
 

@@ -401,3 +401,5 @@ The side in `TestATradeThatIsRefusedForAFutureDateCanBeCancelledForGood` that wa
 Payments without `--id` now take their ids from their terms ([104](../104-payments-by-their-terms.md)). The payments in `TestScripts/repeats` moved to `payments`, where each repeat exits with 9 and not 0 or 8, and its last case uses a side.
 `flags` wants 5 for a payment without an id that reaches nobody, and `offline` gives ids to keep its 4. `TestAResultInADrillEndsNoOrderOfTheRealNetwork` gives the drill a folder of its own.
 The paying clerk of test/independent draws a new amount in each round, wants 9 for the same line, and makes the second payment by the advice. Its buyer's sese.023, and that of `stockClients`, now ask for their tolerances.
+
+`lacked_for_all` is gone ([108](../108-what-to-deposit.md)). `TestAnAccountIsShortByWhatAllItsTradesLack` went with it, and `TestArrearsNeedWhatMakesThemSettle` has its case with a remainder. The console's tests read the column under its new heading.

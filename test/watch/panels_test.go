@@ -15,18 +15,22 @@ import (
 
 // scripted serves the console's page, with fixed answers in place of its API's.
 func scripted(t *testing.T, chromium string, answer func(call, cycle string) string) page {
-	mux := http.NewServeMux()
-	mux.Handle("/", http.FileServerFS(console.Files()))
-	mux.HandleFunc("/api/{call}", func(w http.ResponseWriter, r *http.Request) {
+	return servedBy(t, chromium, "/#cycle=5", func(w http.ResponseWriter, r *http.Request) {
 		text := answer(r.PathValue("call"), r.FormValue("cycle"))
 		if text == "" {
 			http.Error(w, `{"error": "No authority answers."}`, http.StatusBadGateway)
 		}
 		fmt.Fprint(w, text)
 	})
+}
+
+func servedBy(t *testing.T, chromium, path string, api http.HandlerFunc) page {
+	mux := http.NewServeMux()
+	mux.Handle("/", http.FileServerFS(console.Files()))
+	mux.Handle("/api/{call}", api)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	return open(t, chromium, server.URL+"/#cycle=5")
+	return open(t, chromium, server.URL+path)
 }
 
 // stateWith is that of a network which has committed cycle 3000.
@@ -57,7 +61,7 @@ func TestEachPanelSaysOnlyWhatItsFiguresMean(t *testing.T) {
 			"timeline":   timelineOf(cycle, 0),
 			"obligation": `{"at": 0, "status": {"state": "STATE_SETTLED", "first_cycle": "1", "cycle": "2"}}`,
 			"shortfalls": `{"total": "1", "accounts": [{"member": "The Northern Bank of Trade and Commerce, second desk", "asset": "CASH",
-				"lacked": "30000", "lacked_for_all": "120000000000000000", "carried": "4", "rejected": "0"}]}`,
+				"lacked": "120000000000000000", "carried": "4", "rejected": "0"}]}`,
 			"state": stateWith(`"council": {"current": true, "lock_age_seconds": 32, "lock_age_is_bound": true, "carried": 0, "waiting": 0, "reservations": 0}, `,
 				`"timelines": [`+timelineOf("3000", 12_001)+`], "exposure_current": true, "exposure": {"reserved_cash": "0", "reservations": [],
 				"motions": [{"digest": "", "changes": [], "approvals": [0, 1, 2, 3, 4, 6]}], "locks": [
@@ -67,7 +71,7 @@ func TestEachPanelSaysOnlyWhatItsFiguresMean(t *testing.T) {
 	})
 	p.shows("#timeline", "Cycle 5\n", "Some times and signers are not known.")
 	p.lacks("#timeline", "away")
-	p.shows("#shortfalls", "Short by at least", "1,200,000,000,000,000.00 EUR")
+	p.shows("#shortfalls", "Most for one trade", "1,200,000,000,000,000.00 EUR")
 	p.evaluates("no cell is cut", `[...document.querySelectorAll("#shortfalls td")].every(cell => cell.scrollWidth <= cell.clientWidth)`)
 	p.shows("#exposure", "at most 32 s old", "has yet to report the commit", "Ada's 0.07 EUR", "no longer has the legs")
 	p.lacks("#exposure", "0 legs")

@@ -98,7 +98,7 @@ func TestTheConsoleSaysWhatItDoesNotKnow(t *testing.T) {
 
 	// A cycle that the page no longer has, and one that nobody has yet.
 	await(t, "the first cycle to have left the list", func() bool { return p.newestListed() >= console.Shown+2 })
-	p.follow(1)
+	p.submit("#open-cycle", "cycle", " 1 ")
 	p.shows("#timeline", "Cycle 1\n", "commit")
 	p.shows("#shortfalls", "Shortfalls in cycle 1\n", "Nobody was short.")
 	p.follow(1 << 30)
@@ -113,15 +113,18 @@ func TestTheConsoleSaysWhatItDoesNotKnow(t *testing.T) {
 	p.find(pasted)
 	p.shows("#found", "failing, for the same reason since cycle", ", Ada lacked 1,000.00", "without the spaces", "By authority/0, at ")
 	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 600_00)
-	p.shows("#shortfalls", ada, "1,000.00 EUR in cycle ")
+	p.shows("#shortfalls", ada, "1,000.00 EUR\nin cycle ")
+	p.shows("#unfunded", "Ada\tCASH\t400.00 EUR")
 	c.mintAs("more", protocol.ReserveLedger, ada, protocol.CashName, 500_00)
 	p.shows("#found", "and settled in cycle")
 
 	// More than a list holds.
 	for i := range 51 {
-		c.buyUntilTomorrow(fmt.Sprint("Firm", i), "unfunded", 1_00)
+		c.buyUntilTomorrow(fmt.Sprint("Firm", i), "unfunded", uint64(i+1)*1_00)
 	}
 	p.shows("#shortfalls", "51 accounts", "These are the 50 that held back the most obligations.")
+	p.shows("#unfunded", "51 accounts", "These lack the most cash", "Must deposit\nFirm50\tCASH\t51.00 EUR")
+	p.lacks("#unfunded", "Firm0")
 	margins := make([]protocol.Request, 51)
 	for i := range margins {
 		margins[i] = protocol.Request{Action: protocol.Margin, ID: fmt.Sprint("pledge-", i), Member: ada, Beneficiary: bob, Asset: protocol.CashName, Amount: 1}

@@ -626,7 +626,10 @@ type LedgerTimeline struct {
 	AnsweredMs float64  `protobuf:"fixed64,1,opt,name=answered_ms,json=answeredMs,proto3" json:"answered_ms,omitempty"`
 	Signers    []uint32 `protobuf:"varint,2,rep,packed,name=signers,proto3" json:"signers,omitempty"`
 	// When a quorum had said that the certificate was applied.
-	AppliedMs     float64 `protobuf:"fixed64,3,opt,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
+	AppliedMs float64 `protobuf:"fixed64,3,opt,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
+	// The authority is waiting for that answer, or for that word. Otherwise a time of 0 is one that it did not see, or of a step that has not begun.
+	AwaitsAnswer  bool `protobuf:"varint,4,opt,name=awaits_answer,json=awaitsAnswer,proto3" json:"awaits_answer,omitempty"`
+	AwaitsApplied bool `protobuf:"varint,5,opt,name=awaits_applied,json=awaitsApplied,proto3" json:"awaits_applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +685,20 @@ func (x *LedgerTimeline) GetAppliedMs() float64 {
 	return 0
 }
 
+func (x *LedgerTimeline) GetAwaitsAnswer() bool {
+	if x != nil {
+		return x.AwaitsAnswer
+	}
+	return false
+}
+
+func (x *LedgerTimeline) GetAwaitsApplied() bool {
+	if x != nil {
+		return x.AwaitsApplied
+	}
+	return false
+}
+
 type GetExposureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -735,7 +752,9 @@ type GetExposureResponse struct {
 	ReservedCash uint64             `protobuf:"varint,3,opt,name=reserved_cash,json=reservedCash,proto3" json:"reserved_cash,omitempty"`
 	Motions      []*OpenMotion      `protobuf:"bytes,4,rep,name=motions,proto3" json:"motions,omitempty"`
 	// Too many reservations are held to look at all, so those listed are the largest of a sample.
-	Sampled       bool `protobuf:"varint,5,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	Sampled bool `protobuf:"varint,5,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	// It is worked out after a call has asked, so the first calls lack it or have an older cycle's.
+	Unfunded      *Unfunded `protobuf:"bytes,6,opt,name=unfunded,proto3" json:"unfunded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +824,138 @@ func (x *GetExposureResponse) GetSampled() bool {
 	return false
 }
 
+func (x *GetExposureResponse) GetUnfunded() *Unfunded {
+	if x != nil {
+		return x.Unfunded
+	}
+	return nil
+}
+
+// What members must deposit for all the obligations that a cycle carried to settle, if every counterparty performs.
+// The sums are FundingService's. They leave out what has been saved, held or cancelled since that cycle's cut-off.
+type Unfunded struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cycle uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The 50 accounts that lack the most cash, and then the 50 that lack the most units of a security.
+	Accounts []*UnfundedAccount `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// How many lack anything.
+	Total         uint64 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unfunded) Reset() {
+	*x = Unfunded{}
+	mi := &file_korvane_v1_operator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unfunded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unfunded) ProtoMessage() {}
+
+func (x *Unfunded) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_operator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unfunded.ProtoReflect.Descriptor instead.
+func (*Unfunded) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Unfunded) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *Unfunded) GetAccounts() []*UnfundedAccount {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *Unfunded) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+type UnfundedAccount struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Asset  string                 `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	// In decimal, since it may pass 64 bits. The account's balance is the last that its ledger has reported to the council.
+	Short         string `protobuf:"bytes,3,opt,name=short,proto3" json:"short,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfundedAccount) Reset() {
+	*x = UnfundedAccount{}
+	mi := &file_korvane_v1_operator_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfundedAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfundedAccount) ProtoMessage() {}
+
+func (x *UnfundedAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_operator_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfundedAccount.ProtoReflect.Descriptor instead.
+func (*UnfundedAccount) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UnfundedAccount) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *UnfundedAccount) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *UnfundedAccount) GetShort() string {
+	if x != nil {
+		return x.Short
+	}
+	return ""
+}
+
 type OpenMotion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Digest  []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -821,7 +972,7 @@ type OpenMotion struct {
 
 func (x *OpenMotion) Reset() {
 	*x = OpenMotion{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[10]
+	mi := &file_korvane_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +984,7 @@ func (x *OpenMotion) String() string {
 func (*OpenMotion) ProtoMessage() {}
 
 func (x *OpenMotion) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[10]
+	mi := &file_korvane_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +997,7 @@ func (x *OpenMotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMotion.ProtoReflect.Descriptor instead.
 func (*OpenMotion) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenMotion) GetDigest() []byte {
@@ -912,7 +1063,7 @@ type OpenLock struct {
 
 func (x *OpenLock) Reset() {
 	*x = OpenLock{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[11]
+	mi := &file_korvane_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1075,7 @@ func (x *OpenLock) String() string {
 func (*OpenLock) ProtoMessage() {}
 
 func (x *OpenLock) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[11]
+	mi := &file_korvane_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1088,7 @@ func (x *OpenLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenLock.ProtoReflect.Descriptor instead.
 func (*OpenLock) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenLock) GetLedger() string {
@@ -1007,7 +1158,7 @@ type Debit struct {
 
 func (x *Debit) Reset() {
 	*x = Debit{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[12]
+	mi := &file_korvane_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1170,7 @@ func (x *Debit) String() string {
 func (*Debit) ProtoMessage() {}
 
 func (x *Debit) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[12]
+	mi := &file_korvane_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1183,7 @@ func (x *Debit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debit.ProtoReflect.Descriptor instead.
 func (*Debit) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Debit) GetMember() string {
@@ -1071,7 +1222,7 @@ type HeldReservation struct {
 
 func (x *HeldReservation) Reset() {
 	*x = HeldReservation{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[13]
+	mi := &file_korvane_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1234,7 @@ func (x *HeldReservation) String() string {
 func (*HeldReservation) ProtoMessage() {}
 
 func (x *HeldReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[13]
+	mi := &file_korvane_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1247,7 @@ func (x *HeldReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldReservation.ProtoReflect.Descriptor instead.
 func (*HeldReservation) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeldReservation) GetMember() string {
@@ -1151,7 +1302,7 @@ type ListShortfallsRequest struct {
 
 func (x *ListShortfallsRequest) Reset() {
 	*x = ListShortfallsRequest{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[14]
+	mi := &file_korvane_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1314,7 @@ func (x *ListShortfallsRequest) String() string {
 func (*ListShortfallsRequest) ProtoMessage() {}
 
 func (x *ListShortfallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[14]
+	mi := &file_korvane_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1327,7 @@ func (x *ListShortfallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShortfallsRequest.ProtoReflect.Descriptor instead.
 func (*ListShortfallsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListShortfallsRequest) GetPass() *Pass {
@@ -1205,7 +1356,7 @@ type ListShortfallsResponse struct {
 
 func (x *ListShortfallsResponse) Reset() {
 	*x = ListShortfallsResponse{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[15]
+	mi := &file_korvane_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1368,7 @@ func (x *ListShortfallsResponse) String() string {
 func (*ListShortfallsResponse) ProtoMessage() {}
 
 func (x *ListShortfallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[15]
+	mi := &file_korvane_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1381,7 @@ func (x *ListShortfallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShortfallsResponse.ProtoReflect.Descriptor instead.
 func (*ListShortfallsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListShortfallsResponse) GetAccounts() []*ShortAccount {
@@ -1251,23 +1402,21 @@ type ShortAccount struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Asset  string                 `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
-	// Its largest known shortfall for any one obligation, which was in lacked_cycle.
+	// Its largest known shortfall for any one obligation, which was in lacked_cycle. Unfunded has what to deposit.
 	Lacked   uint64 `protobuf:"varint,3,opt,name=lacked,proto3" json:"lacked,omitempty"`
 	Carried  uint64 `protobuf:"varint,4,opt,name=carried,proto3" json:"carried,omitempty"`
 	Rejected uint64 `protobuf:"varint,5,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// It was short only because others did not pay or deliver to the member.
 	KnockOn bool `protobuf:"varint,6,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
 	// This is an earlier cycle than was asked for if that obligation is dated, and has failed unchanged since.
-	LackedCycle uint64 `protobuf:"varint,7,opt,name=lacked_cycle,json=lackedCycle,proto3" json:"lacked_cycle,omitempty"`
-	// The least that it then lacked for all those obligations together.
-	LackedForAll  uint64 `protobuf:"varint,8,opt,name=lacked_for_all,json=lackedForAll,proto3" json:"lacked_for_all,omitempty"`
+	LackedCycle   uint64 `protobuf:"varint,7,opt,name=lacked_cycle,json=lackedCycle,proto3" json:"lacked_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShortAccount) Reset() {
 	*x = ShortAccount{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[16]
+	mi := &file_korvane_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1428,7 @@ func (x *ShortAccount) String() string {
 func (*ShortAccount) ProtoMessage() {}
 
 func (x *ShortAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[16]
+	mi := &file_korvane_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1441,7 @@ func (x *ShortAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortAccount.ProtoReflect.Descriptor instead.
 func (*ShortAccount) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShortAccount) GetMember() string {
@@ -1344,13 +1493,6 @@ func (x *ShortAccount) GetLackedCycle() uint64 {
 	return 0
 }
 
-func (x *ShortAccount) GetLackedForAll() uint64 {
-	if x != nil {
-		return x.LackedForAll
-	}
-	return 0
-}
-
 type FindObligationRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Pass     *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -1364,7 +1506,7 @@ type FindObligationRequest struct {
 
 func (x *FindObligationRequest) Reset() {
 	*x = FindObligationRequest{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[17]
+	mi := &file_korvane_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1518,7 @@ func (x *FindObligationRequest) String() string {
 func (*FindObligationRequest) ProtoMessage() {}
 
 func (x *FindObligationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[17]
+	mi := &file_korvane_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1531,7 @@ func (x *FindObligationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindObligationRequest.ProtoReflect.Descriptor instead.
 func (*FindObligationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindObligationRequest) GetPass() *Pass {
@@ -1431,7 +1573,7 @@ type FindObligationResponse struct {
 
 func (x *FindObligationResponse) Reset() {
 	*x = FindObligationResponse{}
-	mi := &file_korvane_v1_operator_proto_msgTypes[18]
+	mi := &file_korvane_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1585,7 @@ func (x *FindObligationResponse) String() string {
 func (*FindObligationResponse) ProtoMessage() {}
 
 func (x *FindObligationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_operator_proto_msgTypes[18]
+	mi := &file_korvane_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1598,7 @@ func (x *FindObligationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindObligationResponse.ProtoReflect.Descriptor instead.
 func (*FindObligationResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_korvane_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindObligationResponse) GetStatus() *Status {
@@ -1533,21 +1675,32 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"decided_ms\x18\x06 \x01(\x01R\tdecidedMs\x12\x18\n" +
 	"\asigners\x18\a \x03(\rR\asigners\x126\n" +
 	"\btitlenet\x18\b \x01(\v2\x1a.korvane.v1.LedgerTimelineR\btitlenet\x124\n" +
-	"\areserve\x18\t \x01(\v2\x1a.korvane.v1.LedgerTimelineR\areserve\"j\n" +
+	"\areserve\x18\t \x01(\v2\x1a.korvane.v1.LedgerTimelineR\areserve\"\xb6\x01\n" +
 	"\x0eLedgerTimeline\x12\x1f\n" +
 	"\vanswered_ms\x18\x01 \x01(\x01R\n" +
 	"answeredMs\x12\x18\n" +
 	"\asigners\x18\x02 \x03(\rR\asigners\x12\x1d\n" +
 	"\n" +
-	"applied_ms\x18\x03 \x01(\x01R\tappliedMs\":\n" +
+	"applied_ms\x18\x03 \x01(\x01R\tappliedMs\x12#\n" +
+	"\rawaits_answer\x18\x04 \x01(\bR\fawaitsAnswer\x12%\n" +
+	"\x0eawaits_applied\x18\x05 \x01(\bR\rawaitsApplied\":\n" +
 	"\x12GetExposureRequest\x12$\n" +
-	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xf3\x01\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xa5\x02\n" +
 	"\x13GetExposureResponse\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.korvane.v1.OpenLockR\x05locks\x12?\n" +
 	"\freservations\x18\x02 \x03(\v2\x1b.korvane.v1.HeldReservationR\freservations\x12#\n" +
 	"\rreserved_cash\x18\x03 \x01(\x04R\freservedCash\x120\n" +
 	"\amotions\x18\x04 \x03(\v2\x16.korvane.v1.OpenMotionR\amotions\x12\x18\n" +
-	"\asampled\x18\x05 \x01(\bR\asampled\"\xa3\x01\n" +
+	"\asampled\x18\x05 \x01(\bR\asampled\x120\n" +
+	"\bunfunded\x18\x06 \x01(\v2\x14.korvane.v1.UnfundedR\bunfunded\"o\n" +
+	"\bUnfunded\x12\x14\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x127\n" +
+	"\baccounts\x18\x02 \x03(\v2\x1b.korvane.v1.UnfundedAccountR\baccounts\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\"U\n" +
+	"\x0fUnfundedAccount\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
+	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x14\n" +
+	"\x05short\x18\x03 \x01(\tR\x05short\"\xa3\x01\n" +
 	"\n" +
 	"OpenMotion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
@@ -1582,7 +1735,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"d\n" +
 	"\x16ListShortfallsResponse\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.korvane.v1.ShortAccountR\baccounts\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x04R\x05total\"\xee\x01\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\"\xde\x01\n" +
 	"\fShortAccount\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
@@ -1590,8 +1743,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\acarried\x18\x04 \x01(\x04R\acarried\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\x04R\brejected\x12\x19\n" +
 	"\bknock_on\x18\x06 \x01(\bR\aknockOn\x12!\n" +
-	"\flacked_cycle\x18\a \x01(\x04R\vlackedCycle\x12$\n" +
-	"\x0elacked_for_all\x18\b \x01(\x04R\flackedForAll\"\xb8\x01\n" +
+	"\flacked_cycle\x18\a \x01(\x04R\vlackedCycleJ\x04\b\b\x10\tR\x0elacked_for_all\"\xb8\x01\n" +
 	"\x15FindObligationRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
 	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\x12)\n" +
@@ -1619,7 +1771,7 @@ func file_korvane_v1_operator_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_operator_proto_rawDescData
 }
 
-var file_korvane_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_korvane_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_korvane_v1_operator_proto_goTypes = []any{
 	(*GetOverviewRequest)(nil),     // 0: korvane.v1.GetOverviewRequest
 	(*GetOverviewResponse)(nil),    // 1: korvane.v1.GetOverviewResponse
@@ -1631,59 +1783,63 @@ var file_korvane_v1_operator_proto_goTypes = []any{
 	(*LedgerTimeline)(nil),         // 7: korvane.v1.LedgerTimeline
 	(*GetExposureRequest)(nil),     // 8: korvane.v1.GetExposureRequest
 	(*GetExposureResponse)(nil),    // 9: korvane.v1.GetExposureResponse
-	(*OpenMotion)(nil),             // 10: korvane.v1.OpenMotion
-	(*OpenLock)(nil),               // 11: korvane.v1.OpenLock
-	(*Debit)(nil),                  // 12: korvane.v1.Debit
-	(*HeldReservation)(nil),        // 13: korvane.v1.HeldReservation
-	(*ListShortfallsRequest)(nil),  // 14: korvane.v1.ListShortfallsRequest
-	(*ListShortfallsResponse)(nil), // 15: korvane.v1.ListShortfallsResponse
-	(*ShortAccount)(nil),           // 16: korvane.v1.ShortAccount
-	(*FindObligationRequest)(nil),  // 17: korvane.v1.FindObligationRequest
-	(*FindObligationResponse)(nil), // 18: korvane.v1.FindObligationResponse
-	(*Pass)(nil),                   // 19: korvane.v1.Pass
-	(Verdict)(0),                   // 20: korvane.v1.Verdict
-	(*Identity)(nil),               // 21: korvane.v1.Identity
-	(Party)(0),                     // 22: korvane.v1.Party
-	(*Status)(nil),                 // 23: korvane.v1.Status
-	(*SideStatus)(nil),             // 24: korvane.v1.SideStatus
+	(*Unfunded)(nil),               // 10: korvane.v1.Unfunded
+	(*UnfundedAccount)(nil),        // 11: korvane.v1.UnfundedAccount
+	(*OpenMotion)(nil),             // 12: korvane.v1.OpenMotion
+	(*OpenLock)(nil),               // 13: korvane.v1.OpenLock
+	(*Debit)(nil),                  // 14: korvane.v1.Debit
+	(*HeldReservation)(nil),        // 15: korvane.v1.HeldReservation
+	(*ListShortfallsRequest)(nil),  // 16: korvane.v1.ListShortfallsRequest
+	(*ListShortfallsResponse)(nil), // 17: korvane.v1.ListShortfallsResponse
+	(*ShortAccount)(nil),           // 18: korvane.v1.ShortAccount
+	(*FindObligationRequest)(nil),  // 19: korvane.v1.FindObligationRequest
+	(*FindObligationResponse)(nil), // 20: korvane.v1.FindObligationResponse
+	(*Pass)(nil),                   // 21: korvane.v1.Pass
+	(Verdict)(0),                   // 22: korvane.v1.Verdict
+	(*Identity)(nil),               // 23: korvane.v1.Identity
+	(Party)(0),                     // 24: korvane.v1.Party
+	(*Status)(nil),                 // 25: korvane.v1.Status
+	(*SideStatus)(nil),             // 26: korvane.v1.SideStatus
 }
 var file_korvane_v1_operator_proto_depIdxs = []int32{
-	19, // 0: korvane.v1.GetOverviewRequest.pass:type_name -> korvane.v1.Pass
+	21, // 0: korvane.v1.GetOverviewRequest.pass:type_name -> korvane.v1.Pass
 	2,  // 1: korvane.v1.GetOverviewResponse.used:type_name -> korvane.v1.TotalsUsed
-	19, // 2: korvane.v1.ListTimelinesRequest.pass:type_name -> korvane.v1.Pass
+	21, // 2: korvane.v1.ListTimelinesRequest.pass:type_name -> korvane.v1.Pass
 	5,  // 3: korvane.v1.ListTimelinesResponse.timelines:type_name -> korvane.v1.Timeline
 	6,  // 4: korvane.v1.Timeline.attempts:type_name -> korvane.v1.AttemptTimeline
-	20, // 5: korvane.v1.AttemptTimeline.verdict:type_name -> korvane.v1.Verdict
+	22, // 5: korvane.v1.AttemptTimeline.verdict:type_name -> korvane.v1.Verdict
 	7,  // 6: korvane.v1.AttemptTimeline.titlenet:type_name -> korvane.v1.LedgerTimeline
 	7,  // 7: korvane.v1.AttemptTimeline.reserve:type_name -> korvane.v1.LedgerTimeline
-	19, // 8: korvane.v1.GetExposureRequest.pass:type_name -> korvane.v1.Pass
-	11, // 9: korvane.v1.GetExposureResponse.locks:type_name -> korvane.v1.OpenLock
-	13, // 10: korvane.v1.GetExposureResponse.reservations:type_name -> korvane.v1.HeldReservation
-	10, // 11: korvane.v1.GetExposureResponse.motions:type_name -> korvane.v1.OpenMotion
-	12, // 12: korvane.v1.OpenLock.debits:type_name -> korvane.v1.Debit
-	20, // 13: korvane.v1.OpenLock.verdict:type_name -> korvane.v1.Verdict
-	19, // 14: korvane.v1.ListShortfallsRequest.pass:type_name -> korvane.v1.Pass
-	16, // 15: korvane.v1.ListShortfallsResponse.accounts:type_name -> korvane.v1.ShortAccount
-	19, // 16: korvane.v1.FindObligationRequest.pass:type_name -> korvane.v1.Pass
-	21, // 17: korvane.v1.FindObligationRequest.identity:type_name -> korvane.v1.Identity
-	22, // 18: korvane.v1.FindObligationRequest.sender:type_name -> korvane.v1.Party
-	23, // 19: korvane.v1.FindObligationResponse.status:type_name -> korvane.v1.Status
-	24, // 20: korvane.v1.FindObligationResponse.side:type_name -> korvane.v1.SideStatus
-	0,  // 21: korvane.v1.OperatorService.GetOverview:input_type -> korvane.v1.GetOverviewRequest
-	3,  // 22: korvane.v1.OperatorService.ListTimelines:input_type -> korvane.v1.ListTimelinesRequest
-	8,  // 23: korvane.v1.OperatorService.GetExposure:input_type -> korvane.v1.GetExposureRequest
-	14, // 24: korvane.v1.OperatorService.ListShortfalls:input_type -> korvane.v1.ListShortfallsRequest
-	17, // 25: korvane.v1.OperatorService.FindObligation:input_type -> korvane.v1.FindObligationRequest
-	1,  // 26: korvane.v1.OperatorService.GetOverview:output_type -> korvane.v1.GetOverviewResponse
-	4,  // 27: korvane.v1.OperatorService.ListTimelines:output_type -> korvane.v1.ListTimelinesResponse
-	9,  // 28: korvane.v1.OperatorService.GetExposure:output_type -> korvane.v1.GetExposureResponse
-	15, // 29: korvane.v1.OperatorService.ListShortfalls:output_type -> korvane.v1.ListShortfallsResponse
-	18, // 30: korvane.v1.OperatorService.FindObligation:output_type -> korvane.v1.FindObligationResponse
-	26, // [26:31] is the sub-list for method output_type
-	21, // [21:26] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 8: korvane.v1.GetExposureRequest.pass:type_name -> korvane.v1.Pass
+	13, // 9: korvane.v1.GetExposureResponse.locks:type_name -> korvane.v1.OpenLock
+	15, // 10: korvane.v1.GetExposureResponse.reservations:type_name -> korvane.v1.HeldReservation
+	12, // 11: korvane.v1.GetExposureResponse.motions:type_name -> korvane.v1.OpenMotion
+	10, // 12: korvane.v1.GetExposureResponse.unfunded:type_name -> korvane.v1.Unfunded
+	11, // 13: korvane.v1.Unfunded.accounts:type_name -> korvane.v1.UnfundedAccount
+	14, // 14: korvane.v1.OpenLock.debits:type_name -> korvane.v1.Debit
+	22, // 15: korvane.v1.OpenLock.verdict:type_name -> korvane.v1.Verdict
+	21, // 16: korvane.v1.ListShortfallsRequest.pass:type_name -> korvane.v1.Pass
+	18, // 17: korvane.v1.ListShortfallsResponse.accounts:type_name -> korvane.v1.ShortAccount
+	21, // 18: korvane.v1.FindObligationRequest.pass:type_name -> korvane.v1.Pass
+	23, // 19: korvane.v1.FindObligationRequest.identity:type_name -> korvane.v1.Identity
+	24, // 20: korvane.v1.FindObligationRequest.sender:type_name -> korvane.v1.Party
+	25, // 21: korvane.v1.FindObligationResponse.status:type_name -> korvane.v1.Status
+	26, // 22: korvane.v1.FindObligationResponse.side:type_name -> korvane.v1.SideStatus
+	0,  // 23: korvane.v1.OperatorService.GetOverview:input_type -> korvane.v1.GetOverviewRequest
+	3,  // 24: korvane.v1.OperatorService.ListTimelines:input_type -> korvane.v1.ListTimelinesRequest
+	8,  // 25: korvane.v1.OperatorService.GetExposure:input_type -> korvane.v1.GetExposureRequest
+	16, // 26: korvane.v1.OperatorService.ListShortfalls:input_type -> korvane.v1.ListShortfallsRequest
+	19, // 27: korvane.v1.OperatorService.FindObligation:input_type -> korvane.v1.FindObligationRequest
+	1,  // 28: korvane.v1.OperatorService.GetOverview:output_type -> korvane.v1.GetOverviewResponse
+	4,  // 29: korvane.v1.OperatorService.ListTimelines:output_type -> korvane.v1.ListTimelinesResponse
+	9,  // 30: korvane.v1.OperatorService.GetExposure:output_type -> korvane.v1.GetExposureResponse
+	17, // 31: korvane.v1.OperatorService.ListShortfalls:output_type -> korvane.v1.ListShortfallsResponse
+	20, // 32: korvane.v1.OperatorService.FindObligation:output_type -> korvane.v1.FindObligationResponse
+	28, // [28:33] is the sub-list for method output_type
+	23, // [23:28] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_operator_proto_init() }
@@ -1699,7 +1855,7 @@ func file_korvane_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_operator_proto_rawDesc), len(file_korvane_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

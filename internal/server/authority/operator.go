@@ -30,11 +30,12 @@ const (
 type operatorService struct {
 	*service
 	// prompt is apart from the room of calls that may wait for the council, so that an overview always gets in.
-	prompt *apiserver.Queue
+	prompt  *apiserver.Queue
+	arrears *arrearsCounter
 }
 
 func newOperatorService(s *service) operatorService {
-	return operatorService{service: s, prompt: s.shards.Scheduler.Queue(apiserver.Overviews)}
+	return operatorService{service: s, prompt: s.shards.Scheduler.Queue(apiserver.Overviews), arrears: newArrearsCounter(s)}
 }
 
 // bookUsed returns how much of the book's total is taken by what the last cycle carried, or had no turn for.
@@ -88,7 +89,7 @@ func (s operatorService) ListTimelines(ctx context.Context, request *pb.ListTime
 		} else {
 			s.council.View(func(c *council.Council) { story = c.Cycle(cycle) })
 		}
-		t := describeTimeline(story, s.watch.times(cycle))
+		t := describeTimeline(story, s.watch.times(cycle), o)
 		t.CutoffMs = timeline.Millis(s.node.Net().Cutoff(cycle))
 		t.Final = cycle <= final
 		response.Timelines = append(response.Timelines, t)
@@ -96,7 +97,7 @@ func (s operatorService) ListTimelines(ctx context.Context, request *pb.ListTime
 	return response, nil
 }
 
-func describeTimeline(story council.Cycle, times timeline.Times) *pb.Timeline {
+func describeTimeline(story council.Cycle, times timeline.Times, o council.Overview) *pb.Timeline {
 	value := story.Netting.Value
 	t := &pb.Timeline{
 		Cycle: times.Cycle, CutMs: times.Cut, Settled: story.Settled, Carried: story.Carried, Rejected: story.Rejected,
@@ -108,8 +109,11 @@ func describeTimeline(story council.Cycle, times timeline.Times) *pb.Timeline {
 			seen = times.Attempts[i]
 		}
 		part := func(ledger protocol.Group) *pb.LedgerTimeline {
-			l := seen.Ledgers[ledger]
-			return &pb.LedgerTimeline{AnsweredMs: l.Answered, Signers: l.Signers, AppliedMs: l.Applied}
+			l, received := seen.Ledgers[ledger], o.Ledgers[ledger].Received
+			return &pb.LedgerTimeline{
+				AnsweredMs: l.Answered, Signers: l.Signers, AppliedMs: l.Applied,
+				AwaitsAnswer: l.Answered == 0 && received < l.Lock, AwaitsApplied: l.Applied == 0 && received < l.Certificate,
+			}
 		}
 		t.Attempts = append(t.Attempts, &pb.AttemptTimeline{
 			Digest: a.Digest[:], Legs: a.Proposal.Legs, Verdict: pb.Verdict(a.Verdict), Cause: string(a.Cause),
@@ -126,7 +130,7 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 		return nil, err
 	}
 	defer leave()
-	response := new(pb.GetExposureResponse)
+	response := &pb.GetExposureResponse{Unfunded: s.arrears.answer()}
 	var held []*reservation.Holding
 	var motionStatuses []governance.MotionStatus
 	var net *protocol.Network
@@ -231,7 +235,7 @@ func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListSho
 	for _, a := range accounts[:min(len(accounts), maxListed)] {
 		response.Accounts = append(response.Accounts, &pb.ShortAccount{
 			Member: net.MemberName(a.Account.Member()), Asset: net.AssetName(a.Account.Asset()),
-			Lacked: uint64(a.ShortfallAmount), LackedForAll: uint64(a.ForAll), LackedCycle: a.AmountCycle, Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
+			Lacked: uint64(a.ShortfallAmount), LackedCycle: a.AmountCycle, Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
 		})
 	}
 	return response, nil

@@ -93,9 +93,10 @@ func TestNothingIsToldWithoutASession(t *testing.T) {
 	b := start(t, o)
 	b.client = server.Client()
 
+	port := b.url[strings.LastIndex(b.url, ":")+1:]
 	for _, path := range []string{"/api/state", "/api/shortfalls?cycle=1", "/api/obligation"} {
 		b.call(401, "GET", path, "")
-		b.call(401, "GET", path, "", "Cookie", cookieName+"=GUESS")
+		b.call(401, "GET", path, "", "Cookie", cookieName+"-"+port+"=GUESS")
 	}
 	b.call(401, "POST", "/api/login", "user=olive&password=wrong")
 	b.call(401, "POST", "/api/login", "user=nobody&password="+password)

@@ -45,7 +45,7 @@ func TestALoginThatIsNotLoggedOpensNoSession(t *testing.T) {
 	cancel()
 	request, answer := httptest.NewRequestWithContext(ended, http.MethodPost, "/api/login", strings.NewReader("user=olive&password=correct-horse-battery")), httptest.NewRecorder()
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	if _, err := f.newSessions("test").Login(answer, request, f.log); err != context.Canceled || len(answer.Result().Cookies()) > 0 {
+	if _, err := f.newSessions().Login(answer, request, f.log); err != context.Canceled || len(answer.Result().Cookies()) > 0 {
 		t.Errorf("the login ends with %v, and sets %v", err, answer.Result().Cookies())
 	}
 }

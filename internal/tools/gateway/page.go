@@ -44,8 +44,8 @@ func (g *Gateway) mountPage(mux *http.ServeMux, sessions *site.Sessions) {
 	mux.HandleFunc("POST /api/logout", session)
 }
 
-func (g *Gateway) newSessions(cookieName string) *site.Sessions {
-	sessions := site.NewSessions(cookieName, &g.callers, g.now)
+func (g *Gateway) newSessions() *site.Sessions {
+	sessions := site.NewSessions("korvane-gateway", &g.callers, g.now)
 	sessions.Record = func(r *http.Request, user string) error {
 		from := r.RemoteAddr
 		_, err := store.Update(r.Context(), g.store, func(tx *store.Tx) bool {

@@ -64,7 +64,7 @@ func (g *Gateway) Serve(ctx context.Context, address string, certificate *tls.Ce
 		return err
 	}
 	port = serving.NewPort(port, portLimits)
-	sessions := g.newSessions(fmt.Sprint("korvane-gateway-", port.Addr().(*net.TCPAddr).Port))
+	sessions := g.newSessions()
 	server := serving.NewServer(g.routes(sessions), g.log)
 	server.HTTP2.MaxConcurrentStreams = maxStreams
 	server.HTTP2.WriteByteTimeout = transferTime

@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -76,7 +77,7 @@ type Sessions struct {
 	browsers map[string]*rate.Limiter
 }
 
-// NewSessions returns none yet. Each site of a host needs its own name for the cookie, since browsers ignore the port.
+// NewSessions returns none yet.
 func NewSessions(cookieName string, users Directory, now func() time.Time) *Sessions {
 	return &Sessions{
 		cookieName: cookieName, users: users, now: now, byHash: map[[32]byte]*Session{},
@@ -175,9 +176,17 @@ func (ss *Sessions) End(s *Session) {
 	maps.DeleteFunc(ss.byHash, func(_ [32]byte, other *Session) bool { return other == s })
 }
 
+// cookieFor names the cookie after the port in the browser's address, since a browser shares a host's cookies among all its ports.
+func (ss *Sessions) cookieFor(r *http.Request) string {
+	if _, port, err := net.SplitHostPort(r.Host); err == nil {
+		return ss.cookieName + "-" + port
+	}
+	return ss.cookieName
+}
+
 // Of returns a request's session, or nil.
 func (ss *Sessions) Of(r *http.Request) *Session {
-	cookie, err := r.Cookie(ss.cookieName)
+	cookie, err := r.Cookie(ss.cookieFor(r))
 	if err != nil {
 		return nil
 	}
@@ -189,7 +198,7 @@ func (ss *Sessions) Login(w http.ResponseWriter, r *http.Request, log *slog.Logg
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // The server wrote it.
 	user = r.PostFormValue("user")
 	var mark string
-	if browser, err := r.Cookie(ss.cookieName + browserSuffix); err == nil {
+	if browser, err := r.Cookie(ss.cookieFor(r) + browserSuffix); err == nil {
 		mark = browser.Value
 	}
 	cookie, err := ss.open(user, r.PostFormValue("password"), from.Addr().Unmap(), mark)
@@ -208,9 +217,9 @@ func (ss *Sessions) Login(w http.ResponseWriter, r *http.Request, log *slog.Logg
 				HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: r.TLS != nil,
 			})
 		}
-		set(ss.cookieName, cookie, sessionLife)
+		set(ss.cookieFor(r), cookie, sessionLife)
 		if s := ss.find(cookie); s != nil { // The password may just have changed.
-			set(ss.cookieName+browserSuffix, browserMark(s.password), browserLife)
+			set(ss.cookieFor(r)+browserSuffix, browserMark(s.password), browserLife)
 		}
 	case errWrongLogin:
 		// The name is left out, for people do type a password in its place.

@@ -20,6 +20,14 @@ type Ledgers struct {
 	booked   bool
 }
 
+// Balance returns an account's figure with the last commit's leg, even if that has yet to be booked.
+func (l *Ledgers) Balance(account protocol.Account) int64 {
+	if at, moves := protocol.FindLeg(l.lastLegs, account); moves && !l.booked {
+		return addWithinRange(l.Funds.Of(account), l.lastLegs[at].Amount)
+	}
+	return l.Funds.Of(account)
+}
+
 // A Stream is the numbered exchange with one ledger.
 type Stream struct {
 	Issued, Received uint64

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/core/intake"
@@ -17,10 +16,8 @@ type ShortAccount struct {
 	Account protocol.Account
 	// ShortfallAmount is the most that it is known to have lacked for any one of them, which was in AmountCycle. That is
 	// an earlier cycle if that one is dated and has failed unchanged since, for no later amount is kept.
-	ShortfallAmount int64
-	AmountCycle     uint64
-	// ForAll is the least that it then lacked for all of them together. It is exact if the account had nothing left, and no amount is of another cycle.
-	ForAll            int64
+	ShortfallAmount   int64
+	AmountCycle       uint64
 	Carried, Rejected uint64
 	// KnockOn says that it was short only because others did not pay or deliver to its owner.
 	KnockOn bool
@@ -30,11 +27,6 @@ type ShortAccount struct {
 // back the most. The rules are that cycle's.
 func ShortfallsIn(records machine.Records, cycle uint64, rules *protocol.Network) []*ShortAccount {
 	accounts := map[protocol.Account]*ShortAccount{}
-	type accountInCycle struct {
-		account protocol.Account
-		cycle   uint64
-	}
-	sums := map[accountInCycle]int64{}
 	count := func(o Outcome) {
 		if o.ShortfallAmount.Amount == 0 {
 			return
@@ -48,12 +40,6 @@ func ShortfallsIn(records machine.Records, cycle uint64, rules *protocol.Network
 			a.ShortfallAmount = o.ShortfallAmount.Amount
 			a.AmountCycle = o.Cycle
 			a.KnockOn = o.KnockOn
-		}
-		key := accountInCycle{account: a.Account, cycle: o.Cycle}
-		sums[key] += min(o.ShortfallAmount.Amount, math.MaxInt64-sums[key])
-		a.ForAll = sums[accountInCycle{account: a.Account, cycle: a.AmountCycle}]
-		if rules.Exclusion == protocol.ExcludeMember { // Each amount is then the whole account's.
-			a.ForAll = a.ShortfallAmount
 		}
 		if o.State == Carried {
 			a.Carried++

@@ -1,4 +1,4 @@
-import { setCurrency, show } from "./dom.js";
+import { ask, onSubmit, setCurrency, show } from "./dom.js";
 import * as panels from "./panels.js";
 
 const refresh = 500, padding = 36;
@@ -12,15 +12,12 @@ const cycleInAddress = () => location.hash.match(/^#cycle=0*(\d+)$/)?.[1] ?? "";
 const page = { state: null, silent: false, cycles: [], final: 0, pinned: cycleInAddress(),
   listed: null, resting: false, fetched: null, selected: null, shortfalls: null, found: null };
 
-async function call(path, fields, method = "GET") {
+function call(path, fields, method = "GET") {
   const form = new URLSearchParams(fields);
-  const response = await fetch(`api/${path}${method === "GET" ? "?" + form : ""}`, {
-    signal: AbortSignal.timeout(maxCall),
+  return ask("The console", `api/${path}${method === "GET" ? "?" + form : ""}`, {
+    patience: maxCall,
     ...method !== "GET" && { method, body: form, headers: { "X-Csrf-Token": page.state?.token ?? "" } },
   });
-  const answer = await response.json();
-  if (!response.ok) throw Object.assign(new Error(answer.error), { status: response.status });
-  return answer;
 }
 
 function warn(id, text) {
@@ -38,20 +35,20 @@ function fallSilent(why) {
 // It asks again until an answer comes that will not change.
 function question(path, field, isLasting) {
   let wanted, timer;
-  async function ask(query) {
+  async function put(query) {
     const answer = await call(path, query.fields).catch(error => ({ error: error.message }));
     if (query !== wanted) return;
     page[field] = { ...answer, asked: query.fields };
     if (answer.error || !isLasting(answer)) wait(query);
     render();
   }
-  const wait = query => timer = setTimeout(() => document.hidden ? wait(query) : ask(query), askAgain);
+  const wait = query => timer = setTimeout(() => document.hidden ? wait(query) : put(query), askAgain);
   return (fields, afresh) => {
     if (!afresh && JSON.stringify(fields) === JSON.stringify(wanted?.fields)) return;
     clearTimeout(timer);
     wanted = fields && { fields };
     page[field] = null;
-    if (wanted) ask(wanted);
+    if (wanted) put(wanted);
   };
 }
 
@@ -68,7 +65,7 @@ function render() {
   const cycle = panels.shortCycle(page);
   askShortfalls(cycle && { cycle });
   const [half, wide] = ["finality", "timeline"].map(id => $(id).clientWidth - padding);
-  for (const id of ["account", "verdict", "groups", "shortfalls", "exposure", "governance", "found"]) show(id, panels[id](page));
+  for (const id of ["account", "verdict", "groups", "unfunded", "shortfalls", "exposure", "governance", "found"]) show(id, panels[id](page));
   show("timeline", panels.story(page, wide));
 
   // The list must not move under the pointer or the keyboard's focus.
@@ -76,7 +73,7 @@ function render() {
   if (!page.resting) page.listed = page.cycles;
 
   // These have something for each of 288 cycles, and most turns change none.
-  const history = JSON.stringify([half, page.resting, page.final, page.selected?.cycle, page.cycles.map(c => c.attempts.length + c.settled)]);
+  const history = JSON.stringify([half, page.resting, page.state.status.council?.current, page.final, page.selected?.cycle, page.cycles.map(c => c.attempts.length + c.settled)]);
   if (history !== drawnHistory) {
     drawnHistory = history;
     show("finality", panels.finality(page, half));
@@ -92,11 +89,13 @@ function take(state) {
     date.value = example ? String(example.TradeDate).replace(/(....)(..)/, "$1-$2-") : state.status.at.slice(0, 10);
     if (example) [buyer.value, seller.value, trade.value] = [example.Buyer, example.Seller, example.TradeID];
   }
-  const kept = page.cycles.filter(c => c.cycle >= state.first && c.cycle <= Math.min(page.final, state.final));
+  const firstNew = Number(state.timelines[0]?.cycle ?? Infinity);
+  const kept = page.cycles.filter(c => c.cycle >= state.first && c.cycle <= Math.min(page.final, state.final) && c.cycle < firstNew);
   Object.assign(page, { state, silent: false, final: state.final, cycles: [...kept, ...state.timelines] });
 }
 
 // A tab that is hidden asks nothing, and one that is logged out waits for the form.
+let nextTurn;
 async function follow() {
   const watchdog = setTimeout(fallSilent, maxSilence, `It has been silent for over ${maxSilence / 1000} s.`);
   try {
@@ -117,20 +116,23 @@ async function follow() {
   } finally {
     clearTimeout(watchdog);
   }
-  setTimeout(follow, refresh);
+  clearTimeout(nextTurn);
+  nextTurn = setTimeout(follow, refresh);
 }
 
-function onSubmit(id, act) {
-  $(id).addEventListener("submit", event => {
-    event.preventDefault();
-    act(new FormData(event.target));
-  });
-}
-
+// The form stays busy until the page has taken its place.
 onSubmit("login", form => call("login", form, "POST").then(() => {
   $("login").reset();
-  follow();
+  return follow();
 }, error => $("login-error").textContent = error.message));
+
+function pin(cycle) {
+  page.pinned = cycle;
+  history.replaceState(null, "", cycle ? `#cycle=${cycle}` : location.pathname);
+  render();
+}
+
+onSubmit("open-cycle", form => pin(String(BigInt(form.get("cycle")))));
 
 onSubmit("search", form => {
   askObligation(Object.fromEntries(form), true);
@@ -151,9 +153,7 @@ addEventListener("hashchange", () => {
 document.addEventListener("click", event => {
   const data = event.target.closest("[data-cycle], [data-action], [data-logout]")?.dataset ?? {};
   if ("cycle" in data) {
-    page.pinned = data.cycle;
-    history.replaceState(null, "", data.cycle ? `#cycle=${data.cycle}` : location.pathname);
-    render();
+    pin(data.cycle);
   } else if ("action" in data) {
     call("control", { node: data.node, action: data.action }, "POST").catch(error => alert(error.message));
   } else if ("logout" in data) {

@@ -32,19 +32,29 @@ export function signers(list, size) {
     Array.from({ length: size }, (_, i) => h(list.includes(i) ? "b.signed" : "b", i)));
 }
 
+// hasGaps says that a step has ended at a time which the authority did not see.
+export function hasGaps({ attempts }) {
+  return attempts.some(a => {
+    const decided = ["VERDICT_COMMIT", "VERDICT_ABORT"].includes(a.verdict);
+    const unseen = l => !l.answered_ms && !l.awaits_answer || decided && !l.applied_ms && !l.awaits_applied;
+    return !a.proposed_ms || decided && !a.decided_ms || unseen(a.titlenet) || unseen(a.reserve);
+  });
+}
+
 // timeline draws a cycle from its cut-off: for each attempt, a lane for the council and one for each ledger.
+// A time of 0 may be one that the authority did not see, so a step runs up to now only if the authority says that it waits for it.
+// Now is 0 if the authority's word may be old.
 export function timeline(cycle, width, now) {
   const start = cycle.cutoff_ms, left = 112, right = width - 156;
   const known = cycle.attempts.flatMap(a => [a.proposed_ms, a.decided_ms, a.titlenet.applied_ms, a.reserve.applied_ms]);
   const end = Math.max(start + 1, ...known, cycle.final ? 0 : now), x = at => left + Math.max(at - start, 0) / (end - start) * (right - left);
   const gap = step(end - start, (right - left) / 90), ticks = Array.from({ length: Math.floor((end - start) / gap) + 1 }, (_, i) => i * gap);
 
-  // A span that has begun and not ended runs up to now.
-  const span = (kind, from, to, label) => {
-    const until = to || (cycle.final ? 0 : end);
+  const span = (kind, from, to, label, awaited) => {
+    const until = to || (awaited && now && !cycle.final ? end : 0);
     if (!from || !until) return null;
     const length = Math.max(x(until) - x(from) - 1, 2), took = duration(Math.max(until - from, 0));
-    const text = `${label} ${took}`, fitting = [text, took].find(t => length > t.length * 6.2 + 10);
+    const text = `${label} ${took}${to ? "" : " so far"}`, fitting = [text, took].find(t => length > t.length * 6.2 + 10);
     return h(`g.span.${kind}${to ? "" : ".waiting"}`, h("title", text),
       h("rect", { x: x(from), y: 3, width: length, height: 20, rx: 4 }),
       fitting && h("text", { x: x(from) + 7, y: 17 }, fitting));
@@ -61,8 +71,8 @@ export function timeline(cycle, width, now) {
       const verdict = { VERDICT_COMMIT: "commit", VERDICT_ABORT: "abort" }[a.verdict] ?? "undecided";
       const answered = a.titlenet.answered_ms && a.reserve.answered_ms && Math.max(a.titlenet.answered_ms, a.reserve.answered_ms);
       const ledger = (name, l) => lane(name, [
-        span("lock", a.proposed_ms, l.answered_ms, "lock"),
-        l.answered_ms && span(verdict, a.decided_ms && Math.max(a.decided_ms, l.answered_ms), l.applied_ms, verdict === "abort" ? "unlock" : "apply"),
+        span("lock", a.proposed_ms, l.answered_ms, "lock", l.awaits_answer),
+        l.answered_ms && span(verdict, a.decided_ms && Math.max(a.decided_ms, l.answered_ms), l.applied_ms, verdict === "abort" ? "unlock" : "apply", l.awaits_applied),
       ].filter(Boolean), signers(l.signers, 4));
       return h("div.attempt",
         h("h3", `Attempt ${i + 1}`, h(`span.pill.${verdict}`, a.cause ? `${verdict}: ${a.cause}` : verdict),
@@ -70,7 +80,7 @@ export function timeline(cycle, width, now) {
             a.signers.length > 0 && ` · certificate signed by authorities ${a.signers.join(", ")}`)),
         lane("Council", [
           i === 0 && cycle.cut_ms > 0 && [span("cut", start, cycle.cut_ms, "cut"), span("net", cycle.cut_ms, a.proposed_ms, "wait and net")],
-          span("decide", a.cause !== "deadline" && answered, a.decided_ms, "decide"),
+          span("decide", a.cause !== "deadline" && answered, a.decided_ms, "decide", verdict === "undecided"),
           a.cause === "deadline" && span("cut", a.proposed_ms, a.decided_ms, "waited"),
         ], signers(a.signers, 7)),
         ledger("TitleNet", a.titlenet), ledger("ReserveLedger", a.reserve));

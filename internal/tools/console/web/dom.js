@@ -39,11 +39,50 @@ function patch(old, fresh) {
   while (old.childNodes.length > wanted.length) old.lastChild.remove();
 }
 
+// onSubmit has a form do one thing at a time, so that a double click does it once.
+export function onSubmit(id, act) {
+  let busy = false;
+  document.getElementById(id).addEventListener("submit", async event => {
+    event.preventDefault();
+    if (busy) return;
+    busy = true;
+    try {
+      await act(new FormData(event.target));
+    } finally {
+      busy = false;
+    }
+  });
+}
+
+// ask fetches an answer in JSON from the page's own server, whose name it is given. An error has words for a person, and the answer's HTTP status if there was one.
+export async function ask(server, path, { patience, ...options }) {
+  let response, answer;
+  try {
+    response = await fetch(path, { ...options, signal: AbortSignal.timeout(patience) });
+    answer = await response.json();
+  } catch (error) {
+    throw Object.assign(new Error(error.name === "TimeoutError" ? `${server} did not answer within ${patience / 1000} s.`
+      : !response ? `${server} cannot be reached.` : response.ok ? `${server} broke off its answer.` : `${server}, or a proxy before it, answered with HTTP status ${response.status}.`),
+    { status: response?.ok ? undefined : response?.status });
+  }
+  if (!response.ok) throw Object.assign(new Error(answer.message ?? answer.error), { status: response.status });
+  return answer;
+}
+
+// A word of so many characters may be broken, so that a reference or an id leaves room for the other columns.
+const longWord = /\S{21}/;
+
 // A column whose heading starts with # holds numbers. A row is its cells, after any attributes.
 export function table(headings, rows) {
-  const cell = (tag, i, content) => h(headings[i].startsWith("#") ? tag + ".number" : tag, content);
+  const names = headings.map(text => text.replace("#", ""));
+  const cell = (tag, i, content) => {
+    const element = h(tag, { "data-heading": names[i] }, content);
+    if (headings[i].startsWith("#")) element.classList.add("number");
+    else if (longWord.test(element.textContent)) element.classList.add("long");
+    return element;
+  };
   return h("div.scroll", h("table",
-    h("thead", h("tr", headings.map((text, i) => cell("th", i, text.replace("#", ""))))),
+    h("thead", h("tr", names.map((name, i) => cell("th", i, name)))),
     h("tbody", rows.map(row => {
       const attributes = row.length > headings.length ? row[0] : {};
       return h("tr", attributes, row.slice(-headings.length).map((content, i) => cell("td", i, content)));

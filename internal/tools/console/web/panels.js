@@ -1,7 +1,7 @@
 // Each panel is a function of what the page knows.
 
 import { h, table, count, amount, hex, day, clock, percent, duration } from "./dom.js";
-import { bars, timeline, step } from "./charts.js";
+import { bars, hasGaps, timeline, step } from "./charts.js";
 
 const none = text => h("p.none", text);
 const heading = (title, ...aside) => h("h2", title, h("span.aside", aside));
@@ -52,16 +52,18 @@ export function verdict({ state: { status }, cycles, silent }) {
       h("p.headline", h("span.state", "not known"), `The last news is from ${clock(status.at)} UTC.`)));
   }
   const tone = status.state !== "settling" ? "bad" : status.warnings.length ? "warn" : "good";
-  const last = cycles.findLast(c => c.final), next = Date.parse(status.due) - Date.parse(status.at);
+  const next = Date.parse(status.due) - Date.parse(status.at);
   const figure = (label, value) => h("div.figure", h("strong", value ?? "–"), h("span", label));
   // While the council lacks its quorum, its figures may be too low. A zero then says nothing, and nor does the gap between two of them.
   const council = status.council?.current ? status.council : undefined, quorum = status.groups[0].spare >= 0;
   const vouched = (value, format) => quorum || value > 0 ? format(value) : undefined;
+  // The headline may be the other authorities' word, and then names a later cycle than ours has told of.
+  const last = cycles.findLast(c => c.final && (council || c.cycle >= status.final_cycle));
   return h(`section.card.verdict.${tone}`,
     h("div.words", { role: "status" },
       h("p.headline", h("span.state", status.state), status.headline),
       h("ul", [...status.waiting_for, ...status.warnings].map(line => h("li", line)))),
-    figure("last finality", last && finalityOf(last) && duration(finalityOf(last))),
+    figure(last ? `finality of cycle ${last.cycle}` : "last finality", last && finalityOf(last) && duration(finalityOf(last))),
     figure("settled in that cycle", last && count(last.settled)),
     figure("carried", council && count(council.carried)),
     figure("waiting for a date", council && count(council.waiting)),
@@ -89,14 +91,21 @@ export function groups({ state: { status, harmed, controls } }) {
 export function finality({ state, cycles, selected }, width) {
   const done = cycles.filter(c => c.final), times = done.map(finalityOf).filter(Boolean).sort((a, b) => a - b);
   if (!times.length) return [heading("Cut-off to finality"), none(done.length ? "This authority has no times for these cycles." : noneFinal(state))];
-  const rank = share => duration(times[Math.ceil(share * times.length) - 1]), most = times.at(-1);
+  const untimed = done.length - times.length, most = times.at(-1);
+  // Cycles go untimed in trouble, so they may be the slowest. A figure allows for their having taken any time.
+  const rank = share => {
+    const place = Math.ceil(share * done.length) - 1, [least, greatest] = [times[place - untimed], times[place]].map(ms => ms && duration(ms));
+    return !greatest ? least ? `at least ${least}` : "not known" : !least ? `at most ${greatest}` : least === greatest ? least : `${least} to ${greatest}`;
+  };
   // After an outage, only a logarithmic scale still shows the ordinary cycles.
   const wide = most > 20 * times[0], low = Math.ceil(Math.log10(times[0])) - 1, high = Math.ceil(Math.log10(most)), gap = step(most, 4);
   const ticks = wide ? Array.from({ length: high - low + 1 }, (_, i) => 10 ** (low + i)) : Array.from({ length: Math.ceil(most / gap) + 1 }, (_, i) => i * gap);
-  return [heading("Cut-off to finality", `median ${rank(0.5)} · p99 ${rank(0.99)}`, done.some(c => c.attempts.length > 1) && h("span.legend", h("span.retried", "several attempts"))), bars({
+  return [heading("Cut-off to finality", `median ${rank(0.5)} · p99 ${rank(0.99)}`, h("span.legend",
+    done.some(c => c.attempts.length > 1) && h("span.retried", "several attempts"), untimed > 0 && h("span.untimed", `${untimed} of ${done.length} not timed`))), bars({
     width, ticks, format: duration, selected: selected?.cycle,
     scale: ms => wide ? (Math.log10(ms) - low) / (high - low) : ms / ticks.at(-1),
-    points: done.map(c => ({ cycle: c.cycle, value: finalityOf(c), kind: c.attempts.length > 1 ? "retried" : "lock", label: finalityOf(c) ? duration(finalityOf(c)) : "not timed" })),
+    points: done.map(c => !finalityOf(c) ? { cycle: c.cycle, value: ticks.at(-1), kind: "untimed", label: "not timed" }
+      : { cycle: c.cycle, value: finalityOf(c), kind: c.attempts.length > 1 ? "retried" : "lock", label: duration(finalityOf(c)) }),
   })];
 }
 
@@ -114,20 +123,20 @@ export function story({ selected: c, pinned, fetched, state }, width) {
   const unpin = pinned && h("button", { "data-cycle": "" }, "Follow the latest");
   if (!c && pinned) return [heading(`Cycle ${pinned}`, unpin), none(fetched?.error ?? "Asking…")];
   if (!c) return [heading("Timeline"), none(noneFinal(state))];
-  const outcome = finalityOf(c) ? `final after ${duration(finalityOf(c))}` : c.final ? "final" : "under way";
+  const current = state.status.council?.current;
+  const outcome = finalityOf(c) ? `final after ${duration(finalityOf(c))}` : c.final ? "final" : current ? "under way" : "under way when last seen";
   return [
     heading(`Cycle ${c.cycle}`, `cut-off ${day(c.cutoff_ms)} ${clock(c.cutoff_ms)} UTC · ${outcome}`, unpin),
     hasValue(c) && h("p.muted", `Of ${amount(c.value_due, "CASH")} due it settled ${amount(c.value_settled, "CASH")}. Members' funds allowed at most ${amount(c.value_bound, "CASH")}.`),
-    (c.attempts.some(a => !a.proposed_ms) || c.final && !finalityOf(c)) &&
-      none("Some times and signers are not known. An authority has those that it saw as they happened, for its last 2,016 cycles."),
-    timeline(c, Math.max(width, 480), Date.parse(state.status.at)),
+    hasGaps(c) && none("Some times and signers are not known. An authority has those that it saw as they happened, for its last 2,016 cycles."),
+    timeline(c, Math.max(width, 480), current ? Date.parse(state.status.at) : 0),
   ];
 }
 
-export function list({ listed: cycles, selected, resting }) {
+export function list({ state, listed: cycles, selected, resting }) {
   return [heading("Cycles", resting ? "held still while you are here" : `the last ${cycles.length}`), table(["Cycle", "Cut-off", "#Finality", "#Attempts", "#Settled", "#Excluded", "#Value", "#At most"], cycles.toReversed().map(c => [
     { "data-cycle": c.cycle, "aria-current": c.cycle === selected?.cycle }, h("button.link", c.cycle), clock(c.cutoff_ms),
-    finalityOf(c) ? duration(finalityOf(c)) : c.final ? "–" : "waiting",
+    finalityOf(c) ? duration(finalityOf(c)) : c.final ? "–" : state.status.council?.current ? "waiting" : "not known",
     c.attempts.length, isCommitted(c) ? count(c.settled) : "", isCommitted(c) ? count(tried(c) - c.settled) : "",
     hasValue(c) ? valueShare(c, "value_settled") : "", hasValue(c) ? valueShare(c, "value_bound") : "",
   ]))];
@@ -138,13 +147,26 @@ export function shortfalls(page) {
   if (!cycle) return [heading("Shortfalls"), none(!page.pinned ? "No cycle is known to have settled."
     : uncommitted(page.state, page.pinned) ? `Not known until cycle ${page.pinned} is committed.` : "Not known.")];
   if (!s?.accounts?.length) return [heading(title), none(s ? s.error ?? "Nobody was short." : "Asking…")];
-  // An authority of an earlier release gives only the most that one obligation lacked.
-  const lacked = a => amount(Number(a.lacked_for_all) ? a.lacked_for_all : a.lacked, a.asset) + (Number(a.lacked_cycle) && a.lacked_cycle !== cycle ? ` in cycle ${a.lacked_cycle}` : "");
+  const lacked = a => [amount(a.lacked, a.asset), Number(a.lacked_cycle) > 0 && a.lacked_cycle !== cycle && h("div.muted", `in cycle ${a.lacked_cycle}`)];
   return [
     heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`),
     s.accounts.length < s.total && h("p.lock-line.muted", `These are the ${s.accounts.length} that held back the most obligations.`),
-    table(["Member", "Asset", "Cause", "#Short by at least", "#Carried", "#Rejected"],
+    table(["Member", "Asset", "Cause", "#Most for one trade", "#Carried", "#Rejected"],
       s.accounts.map(a => [a.member, a.asset, a.knock_on ? "knock-on" : "root cause", lacked(a), count(a.carried), count(a.rejected)])),
+    h("p.footnote", "One trade's figure leaves out the member's other trades and what it was to receive, so it is not what to deposit."),
+  ];
+}
+
+export function unfunded({ state }) {
+  const u = state.exposure?.unfunded;
+  if (!u) return [heading("To deposit"), none(!state.exposure_current ? "Not known." : uncommitted(state, 1) ? "No cycle has settled yet." : "Counting…")];
+  const total = Number(u.total), behind = state.status.committed_cycle - u.cycle;
+  return [
+    heading(`To deposit after cycle ${u.cycle}`, total > 0 && `${count(total)} ${total === 1 ? "account" : "accounts"}`,
+      (!state.exposure_current || behind > 1) && h("span.pill.risk", "may be old")),
+    u.accounts.length < total && h("p.lock-line.muted", "These lack the most cash, and the most units of a security."),
+    total ? table(["Member", "Asset", "#Must deposit"], u.accounts.map(a => [a.member, a.asset, amount(a.short, a.asset)])) : none("No member needs to deposit anything."),
+    h("p.footnote", "For all the trades that this cycle carried to settle, if every counterparty performs. Later trades and deposits count from the next cycle."),
   ];
 }
 
