@@ -120,6 +120,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [108 What to deposit](108-what-to-deposit.md) | The console's figure is funding's sums over the carried list, counted apart from the cycle | Sums at the commit; each member's own count (both reasoned) | It is exact, and costs a cycle nothing | |
 | [100 Kinds of rows and of changes](100-kinds-of-rows-and-changes.md) | One `RowKind` with exhaustive switches, and one table of changes | A type for each kind; the `exhaustive` linter (both reasoned) | No byte changes, and intake is as fast |
 | [100a A newly started council](100a-a-newly-started-council.md) | It confirms nothing until a ledger, or three peers, have answered | Waiting in every group; refusing every write meanwhile (both reasoned) | Holds and revocations must still land |
+| [110 The ground of version 4](110-the-ground-of-version-4.md) | Pin old netting by digests, list excuses in the audit, and probe for outdated peers | Keep each search for ever; a mark in the handshake | The digests run 94% of netting. | 889bd1e9 |
 
 ## Bugs
 

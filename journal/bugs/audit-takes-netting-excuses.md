@@ -21,3 +21,7 @@ Such a cycle costs the audit what it cost a node. Later releases must keep versi
 ## Tests
 
 `TestAFalseExcuseFailsTheAudit` and `TestATrueExcusePassesTheAudit`.
+
+## From version 4
+
+The audit [lists an excuse and takes it on trust](../110-the-ground-of-version-4.md) again, so that netting can change between releases.

@@ -403,3 +403,7 @@ Payments without `--id` now take their ids from their terms ([104](../104-paymen
 The paying clerk of test/independent draws a new amount in each round, wants 9 for the same line, and makes the second payment by the advice. Its buyer's sese.023, and that of `stockClients`, now ask for their tolerances.
 
 `lacked_for_all` is gone ([108](../108-what-to-deposit.md)). `TestAnAccountIsShortByWhatAllItsTradesLack` went with it, and `TestArrearsNeedWhatMakesThemSettle` has its case with a remainder. The console's tests read the column under its new heading.
+
+[Only adjacent releases run side by side](../110-the-ground-of-version-4.md). The rolling test starts from 68e3ceba, on a genesis of version 1 and of 3, with its faults and limits unchanged. It has ten more cycles of load, for an outage that leaves a queue, and so takes the place of `TestWhatTheReleaseHasQueuedSettlesUnderTheLatestVersion`.
+`TestTheFirstReleaseGetsNoLinksAfterASwitch` is now the last step of `TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce`. The tests of workers of 49ec826 and of `NAME.moved.json` now want the refusal and one file.
+`TestAFalseExcuseFailsTheAudit` is pinned to version 3. Property tests have a fixed seed, and test/hunt draws others.

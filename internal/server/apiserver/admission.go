@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -30,6 +31,8 @@ const (
 	headSize = 1 << 10
 	// envelopeSize is what gRPC and Connect's streams put before a message.
 	envelopeSize = 5
+	// compressedFlag is in an envelope's first byte.
+	compressedFlag = 1
 
 	// oneMemberBytes bounds the requests in progress of one member.
 	oneMemberBytes = 20 << 20
@@ -189,6 +192,10 @@ func (v *visit) begin(r *http.Request) (io.Reader, error) {
 		message = head[envelopeSize:]
 		limit += envelopeSize
 		size = envelopeSize + int64(binary.BigEndian.Uint32(head[1:]))
+		// Connect would refuse this with no reason code. If an encoding is named, it tells the caller that none is accepted.
+		if head[0]&compressedFlag != 0 && cmp.Or(r.Header.Get("Grpc-Encoding"), r.Header.Get("Connect-Content-Encoding"), "identity") == "identity" {
+			return nil, api.Error(protocol.Malformed)
+		}
 	}
 	switch {
 	case size > int64(limit):
