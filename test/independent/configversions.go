@@ -481,7 +481,8 @@ func (d *dec) row() *pb.Obligation {
 		mark = d.uint()
 	}
 	if mark == 4 {
-		o.SettlementDate, o.LastDay, o.AcceptByMs, o.MayHold = uint32(d.uint()), uint32(d.uint()), d.uint(), d.byte() == 1
+		o.SettlementDate, o.LastDay, o.AcceptByMs = uint32(d.uint()), uint32(d.uint()), d.uint()
+		d.flagsAndKind(o)
 		mark = d.uint()
 	}
 	if mark == 3 {
@@ -571,7 +572,7 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 	reason, listed := reasons[at]
 	c.cycle, c.reason = last.cycle, reason
 	switch {
-	case !answers.has(enc{}.raw(obligation).text("").uint(first.cycle).byte(0).raw(match), inAnswers), !batches.has(batch, inBatches),
+	case !answers.has(enc{}.raw(obligation).text("").uint(first.cycle).raw(encodeDiffers(c.terms, new(pb.Answer))).raw(match), inAnswers), !batches.has(batch, inBatches),
 		inIntake.index != at[1], !(treeHead{uint64(n.Shards), first.intake}).has(share, inIntake):
 		return c, digest, errors.New("the obligation is not in its first cycle's intake")
 	case !last.outcomes.has(page, inOutcomes), slices.Compare(from[:], at[:]) > 0, slices.Compare(at[:], next[:]) >= 0:

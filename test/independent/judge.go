@@ -130,6 +130,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.nettingCosts()
 		j.values()
 		j.shapedEndings()
+		j.kindEndings()
 		j.proofs()
 		j.commitProofs()
 		j.audited()

@@ -297,7 +297,8 @@ type debit struct {
 }
 
 func debitsOf(o *pb.Obligation) []debit {
-	return []debit{{account{o.Seller, o.Isin}, int64(o.Quantity)}, {account{o.Buyer, cash}, int64(o.Cash)}}
+	both := []debit{{account{o.Seller, o.Isin}, int64(o.Quantity)}, {account{o.Buyer, cash}, int64(o.Cash)}}
+	return slices.DeleteFunc(both, func(d debit) bool { return d.amount == 0 })
 }
 
 // excluded looks for an obligation that a cycle did not settle although both parties certainly had enough for it.

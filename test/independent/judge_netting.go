@@ -173,13 +173,14 @@ func (j *judge) olderFirst(number uint64, spare func(account) int64) {
 		}
 		return true
 	}
+	j.freeFirst(number, exchangeFits)
 	for _, older := range c.leftOut {
 		if max(older.saved.Quantity, older.saved.Cash) > maxAmount/2 {
 			continue // The sums above could wrap, and no member has so much.
 		}
 		for _, d := range debitsOf(older.saved) {
 			for _, newer := range debits[d.account] {
-				if older.first < newer.first {
+				if older.first < newer.first && newer.saved.Kind != freeKind { // That is urgent.
 					j.hold(excludedFairly, "a carried obligation is not left out where it could take the place of a newer debit", !exchangeFits(older.saved, newer.saved),
 						"cycle", number, "attempt", c.proposal.attempt, debitsOf(older.saved), "from cycle", older.first, "for", debitsOf(newer.saved), "from cycle", newer.first)
 				}

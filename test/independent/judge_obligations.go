@@ -46,6 +46,7 @@ func differences(a, b *pb.Obligation) (sum uint32) {
 	for i, differs := range []bool{
 		a.Isin != b.Isin, a.Quantity != b.Quantity, a.Cash != b.Cash, a.Shape != b.Shape,
 		a.SettlementDate != b.SettlementDate, a.LastDay != b.LastDay, a.AcceptByMs != b.AcceptByMs, a.MayHold != b.MayHold,
+		a.Kind != b.Kind && a.Kind != "", // The answer to a sale never names the kind.
 	} {
 		if differs {
 			sum += 1 << i
@@ -375,7 +376,7 @@ func (j *judge) ending(t *trade) {
 	}
 	if isBar(reason) {
 		j.hold(ownConfigVersion, "only a suspension or a delisting that came before its cycle's commit strikes an obligation", slices.ContainsFunc(bars, func(ed *configVersion) bool {
-			return (ed.bars(cash, id.buyer, id.seller) == reason || ed.bars(t.saved.Isin) == reason || ed.strikesVenue(id.venue) && reason == "VENUE_SUSPENDED") &&
+			return (ed.bars(cash, id.buyer, id.seller) == reason || ed.bars(movedSecurity(t.saved)) == reason || ed.strikesVenue(id.venue) && reason == "VENUE_SUSPENDED") &&
 				reachedBy(j.committed, j.net.cutoff(ed.since-1)) < s.Cycle
 		}), id, s)
 		j.saw(ownConfigVersion, "struck in a cycle that had closed before the bar was enacted", len(bars) > 0 && s.Cycle < bars[0].since-1)

@@ -59,7 +59,7 @@ func (j *judge) answerProofs(q *pb.SubmitRequest, r *pb.SubmitResponse) func(row
 	item := func(row int) enc {
 		o, a := q.Obligations[row], r.Answers[row]
 		if oneSided(o) {
-			return signedSide(o).text(reasonOf(a)).uint(a.Cycle).byte(int(a.Differs)).raw(encodeMatch(a.Match))
+			return signedSide(o).text(reasonOf(a)).uint(a.Cycle).raw(encodeDiffers(o, a)).raw(encodeMatch(a.Match))
 		}
 		e := enc{}.raw(obligationTerms(o))
 		if o.Cancel {
@@ -71,7 +71,7 @@ func (j *judge) answerProofs(q *pb.SubmitRequest, r *pb.SubmitResponse) func(row
 		} else {
 			e = e.raw(o.BuyerSignature).raw(o.SellerSignature)
 		}
-		return e.text(reasonOf(a)).uint(a.Cycle).byte(int(a.Differs))
+		return e.text(reasonOf(a)).uint(a.Cycle).raw(encodeDiffers(o, a))
 	}
 	ranges := map[uint32]error{}
 	rangeHolds := func(number uint32, head treeHead) error {

@@ -332,6 +332,7 @@ func (r *run) startWriters(ctx context.Context) {
 	r.startHolding(ctx)
 	r.startMarking(ctx)
 	r.startVetoing(ctx)
+	r.startKinds(ctx)
 	for _, vault := range vaults {
 		r.every(ctx, &r.writers, vault, r.paced(100*ms), func(dice *rand.Rand) { r.raidVault(dice, vault) })
 	}

@@ -98,7 +98,7 @@ func (ed *configVersion) checkTerms(o *pb.Obligation) string {
 	return cmp.Or(
 		ed.checkIdentity(identityOf(o).message()),
 		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
-		checkAmount(o.Quantity), checkAmount(o.Cash),
+		checkAmounts(o),
 		unless(o.Shape == 0 || divide(o) != nil, "BAD_SHAPE"),
 		checkTiming(o))
 }
@@ -106,7 +106,7 @@ func (ed *configVersion) checkTerms(o *pb.Obligation) string {
 func (n *network) checkObligation(ed *configVersion, o *pb.Obligation) string {
 	digest := n.obligationDigest(o)
 	return cmp.Or(
-		ed.checkTerms(o),
+		ed.checkTerms(o), n.checkKindInForce(ed, o),
 		checkPresent(o.BuyerSignature), checkPresent(o.SellerSignature),
 		n.checkKeys(ed, func(ed *configVersion) bool {
 			return n.verify(ed.keys[o.Buyer], digest, o.BuyerSignature) && n.verify(ed.keys[o.Seller], digest, o.SellerSignature)
@@ -150,14 +150,14 @@ func (n *network) checkRequest(ed *configVersion, q *pb.ReservationRequest) stri
 func atTheDoor(reason string) bool {
 	return slices.Contains([]string{
 		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
-		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
+		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_KIND", "KIND_NOT_IN_FORCE", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
 		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY", "BAD_SIDE", "BAD_TOLERANCE", "BAD_MODIFICATION",
 	}, reason)
 }
 
 // dated reports whether a reason is one that a later configuration version may not give.
 func dated(reason string) bool {
-	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE" || reason == "UNKNOWN_VENUE"
+	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE" || reason == "UNKNOWN_VENUE" || reason == "KIND_NOT_IN_FORCE"
 }
 
 // The rest is the table of suspension and delisting in docs/operators/GOVERNANCE.md.
@@ -171,7 +171,7 @@ func (ed *configVersion) bars(asset string, parties ...string) string {
 }
 
 func (ed *configVersion) barsObligation(o *pb.Obligation) string {
-	return cmp.Or(ed.bars(o.Isin, o.Buyer, o.Seller), unless(!ed.barred[o.Venue], "VENUE_SUSPENDED"))
+	return cmp.Or(ed.bars(movedSecurity(o), o.Buyer, o.Seller), unless(!ed.barred[o.Venue], "VENUE_SUSPENDED"))
 }
 
 // barsRow is barsObligation for a row that may be a cancellation. From version 3 that is barred only if both its parties are.

@@ -30,13 +30,13 @@ func divide(o *pb.Obligation) []*pb.Obligation {
 		}
 		product := new(big.Int).Mul(new(big.Int).SetUint64(o.Cash), new(big.Int).SetUint64(unitsLeft))
 		centsLeft := product.Div(product, new(big.Int).SetUint64(o.Quantity)).Uint64()
-		if unitsLeft == units || centsLeft == cents {
+		if unitsLeft == units || centsLeft == cents && o.Kind != freeKind {
 			return nil
 		}
 		parts = append(parts, &pb.Obligation{
 			TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeId, Venue: o.Venue,
 			Isin: o.Isin, Quantity: units - unitsLeft, Cash: cents - centsLeft,
-			SettlementDate: o.SettlementDate, LastDay: o.LastDay, AcceptByMs: o.AcceptByMs, MayHold: o.MayHold,
+			SettlementDate: o.SettlementDate, LastDay: o.LastDay, AcceptByMs: o.AcceptByMs, MayHold: o.MayHold, Kind: o.Kind,
 		})
 		units = unitsLeft
 		cents = centsLeft

@@ -52,7 +52,7 @@ func (j *judge) shareObligations() {
 		}
 		w.Trades = append(w.Trades, workload.Trade{
 			AtMs: j.ms(t.firstSent), ID: w.InternTradeID(id), Buyer: w.InternMember(o.Buyer), Seller: w.InternMember(o.Seller),
-			ISIN: w.InternAsset(o.Isin), Quantity: workload.Amount(o.Quantity), Cash: workload.Amount(o.Cash),
+			ISIN: w.InternAsset(o.Isin), Quantity: workload.Amount(o.Quantity), Cash: workload.Amount(o.Cash), OneWay: o.Kind != "",
 		})
 		rec.Outcomes = append(rec.Outcomes, workload.Outcome{
 			Row: int32(i + 1), TradeID: id, Answer: workload.Acknowledged, AnsweredMs: j.ms(t.acknowledged),

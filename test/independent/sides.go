@@ -82,7 +82,7 @@ func matchWith(o, other *pb.Obligation) *pb.Match {
 }
 
 func encodeMatch(m *pb.Match) enc {
-	if m.GetCash() == 0 {
+	if m.GetCash() == 0 && m.GetReference() == "" {
 		return enc{0}
 	}
 	seal := make([]byte, sealSize)
@@ -93,7 +93,7 @@ func encodeMatch(m *pb.Match) enc {
 // mismatch returns the terms that keep a side from other terms. Only a buyer's side has a tolerance.
 func mismatch(a, b *pb.Obligation) uint32 {
 	const cashDiffers = 4
-	if max(a.Cash, b.Cash)-min(a.Cash, b.Cash) <= max(a.Tolerance, b.Tolerance) {
+	if a.Kind == b.Kind && max(a.Cash, b.Cash)-min(a.Cash, b.Cash) <= max(a.Tolerance, b.Tolerance) {
 		return differences(a, b) &^ cashDiffers
 	}
 	return differences(a, b)
@@ -133,7 +133,7 @@ func (n *network) checkOneSided(ed *configVersion, o *pb.Obligation) string {
 		unless(o.Modify || !o.Urgent, "BAD_MODIFICATION"),
 		unless(o.Cancel, checkName(o.Reference)),
 		unless(o.Tolerance == 0 || o.Sender == buyer && o.Tolerance <= maxTolerance, "BAD_TOLERANCE"),
-		terms, n.checkSigned(ed, name, council, n.sideDigest(o), signature))
+		terms, n.checkKindInForce(ed, o), n.checkSigned(ed, name, council, n.sideDigest(o), signature))
 }
 
 // A sideID names a side.

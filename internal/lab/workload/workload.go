@@ -102,6 +102,8 @@ type Trade struct {
 	Buyer, Seller  Member
 	ISIN           Asset
 	BadSignature   bool
+	// OneWay says that one amount is zero by the trade's kind. No file has such a trade.
+	OneWay bool
 }
 
 // Kind is what an event does.
@@ -300,7 +302,7 @@ func (w *Workload) Wrong(t *Trade) string {
 		return "unknown ISIN"
 	case t.Buyer == t.Seller:
 		return "buyer equal to seller"
-	case t.Quantity < 1 || t.Cash < 1:
+	case t.OneWay != (min(t.Quantity, t.Cash) == 0), min(t.Quantity, t.Cash) < 0, max(t.Quantity, t.Cash) < 1:
 		return "amount out of range"
 	case len(id) < 1 || len(id) > 64 || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl):
 		return "bad trade id"
