@@ -74,6 +74,12 @@ func TestAShardThatIsBehindItsLastHolderDoesNotSayWhatIsSavedSoFar(t *testing.T)
 		d.obey(placement.Post{}, handedOverAt)
 		return len(set.Chunk(ChunkRequest{Cycle: 1, Count: MaxChunk, SoFar: true})) > 0
 	}
+	serves := func(trusted bool) bool {
+		answers(trusted, 0)
+		return new((&Set{process: fixedProcess{trusted: trusted}, batchers: []*batcher{d}}).Served()).Has(0)
+	}
+	story.Want(t, "a holder that is level says that it serves", serves(true), true)
+	story.Want(t, "one whose council process answers too slowly says so", serves(false), false)
 	story.Want(t, "a holder that is level answers", answers(true, 0), true)
 	story.Want(t, "one that is a block behind answers", answers(true, 1), false)
 	story.Want(t, "one that may have been taken for dead answers", answers(false, 0), false)

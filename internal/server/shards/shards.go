@@ -100,7 +100,7 @@ func (set *Set) Holds(shard int) bool {
 // Served returns the shards for which this process answers members.
 func (set *Set) Served() (shards replica.ShardSet) {
 	for shard, d := range set.batchers {
-		if d != nil && d.serving() {
+		if d != nil && set.process.Trusted() && d.serving() {
 			shards.Add(shard)
 		}
 	}

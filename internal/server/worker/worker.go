@@ -41,6 +41,7 @@ type worker struct {
 	councilReady atomic.Bool
 	// trustedUntil is when the worker's shards may go to another, unless it has reported again.
 	trustedUntil atomic.Pointer[time.Time]
+	stalls       stalls
 }
 
 // Run runs the worker until ctx ends or it fails. The router must be the one under options.Links.
@@ -55,7 +56,7 @@ func Run(ctx context.Context, options replica.Options, router *shardrouter.Route
 	if err != nil {
 		return err
 	}
-	n.TellServed(func() replica.ShardSet { return router.Quorate(w.shards.Served()) })
+	n.TellServed(func() replica.ShardSet { return router.Quorate(w.stalls.without(w.shards.Served())) })
 	if err := w.Attach(n); err != nil {
 		return err
 	}
@@ -73,6 +74,7 @@ func Run(ctx context.Context, options replica.Options, router *shardrouter.Route
 func (w *worker) report(ctx context.Context) error {
 	n, c := w.node, w.node.Config
 	report := placement.Report{Place: placement.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}
+	var height uint64 // of the council process, at its last briefing
 	for ctx.Err() == nil {
 		if w.hung() {
 			idle.For(ctx, replica.RetryInterval)
@@ -83,6 +85,7 @@ func (w *worker) report(ctx context.Context) error {
 		}
 		asked := time.Now()
 		report.Shards = w.shards.Progress()
+		w.stalls.observe(report.Shards, height)
 		if w.Astray() {
 			report.Shards = nil // It still reports, or the next run of its council process could not answer it.
 		}
@@ -105,6 +108,7 @@ func (w *worker) report(ctx context.Context) error {
 			return err
 		}
 		report.Seen = briefing.Version
+		height = briefing.Height
 		w.councilReady.Store(briefing.Ready)
 		w.shards.LearnOfCommit(briefing.Certified)
 		w.shards.LearnCycles(briefing.Closed, briefing.Settled)
