@@ -51,7 +51,8 @@ type Netting struct {
 	// FellBack says that netting worked around a bug of its own. Every outcome and reason is true, but less may have settled than could have.
 	FellBack bool `json:"fell_back,omitempty"`
 	// ValueSettled is the cash that the cycle settled, in ten-thousandths of the cash of all the obligations that it tried.
-	ValueSettled uint32 `json:"value_settled_bp"`
+	// Once the network is on protocol version 4, only operators are told that, and this is zero.
+	ValueSettled uint32 `json:"value_settled_bp,omitzero"`
 	// ValueBound is on the same scale. No choice of whole obligations that members' funds cover settles more. Nodes give 10,000, since a tighter bound could tell what a member holds.
 	ValueBound uint32 `json:"value_bound_bp"`
 }

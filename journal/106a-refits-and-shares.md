@@ -18,3 +18,15 @@ In random last cycles of five members, 204 trades in 100 stories ended with thei
 Under the member rule a refit could leave a member out in part, so that rule keeps the trial. The history records it, and the audit no longer makes it.
 
 **Cost.** After a refit the operators' bound on the value is all that was due, since no search has seen the whole book with the sweep's credits.
+
+## Members are told no share
+
+**Problem.** Every member was told what share of its value a cycle settled. In a quiet cycle, that [told a member what another's trade was worth](bugs/settled-share-tells-amounts.md).
+
+| option | verdict |
+| --- | --- |
+| Round the share, or withhold it in small cycles | A member chooses its own amounts, and can pad a cycle with its own trades. Each cycle that tries the other trade then halves its doubt. |
+| Give each member the share of its own trades | It needs a pass over every obligation and a record for every member in each cycle, for a figure that the member can add up from its feed. |
+| Tell only operators | **Chosen.** They already have the amounts. |
+
+**Cost.** The field cannot say "unknown" to the last release's `korvane cycle`, which prints "0.00% settled". The changelog says so. Nodes go on giving the share until the switch, since the SDK needs three that agree.

@@ -162,3 +162,6 @@ func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }
 
 // RefitsAfterSweeps reports whether a sweep after netting may credit any account, since what was excluded is then fitted again. Every fit is recorded, and cover has both accounts of each obligation that a sweep tries.
 func (n *Network) RefitsAfterSweeps() bool { return n.ProtocolVersion() >= 4 }
+
+// WithholdsSettledShare reports whether only operators are told what share of its value a cycle settled. Nothing replicated depends on that.
+func (n *Network) WithholdsSettledShare() bool { return n.ProtocolVersion() >= 4 }

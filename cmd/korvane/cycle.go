@@ -85,7 +85,7 @@ func cycleText(w io.Writer, c client.Cycle) {
 		fmt.Fprintf(w, "; %d more wait for their dates", c.Waiting)
 	}
 	fmt.Fprintln(w)
-	if c.Settled+c.Carried+c.Rejected > 0 {
+	if c.Netting.ValueSettled > 0 {
 		fmt.Fprintf(w, "value: %.2f%% settled\n", float64(c.Netting.ValueSettled)/100)
 	}
 	if c.Late && c.Carried > 0 {

@@ -407,3 +407,4 @@ The paying clerk of test/independent draws a new amount in each round, wants 9 f
 [Only adjacent releases run side by side](../110-the-ground-of-version-4.md). The rolling test starts from 68e3ceba, on a genesis of version 1 and of 3, with its faults and limits unchanged. It has ten more cycles of load, for an outage that leaves a queue, and so takes the place of `TestWhatTheReleaseHasQueuedSettlesUnderTheLatestVersion`.
 `TestTheFirstReleaseGetsNoLinksAfterASwitch` is now the last step of `TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce`. The tests of workers of 49ec826 and of `NAME.moved.json` now want the refusal and one file.
 `TestAFalseExcuseFailsTheAudit` is pinned to version 3. Property tests have a fixed seed, and test/hunt draws others.
+The independent judge wanted each cycle's share of value. It now wants none in a cycle of version 4, the exact share before the switch, and either for an older cycle that is read after it. It judges every answer, where it judged one for each cycle. `TestAMembersBoundShowsADryMarket`, an expected failure, became `TestOnlyOperatorsSeeADryMarketInTheBound`, since promise 11 no longer gives members a bound.

@@ -154,7 +154,10 @@ func (j *judge) nettingCosts() {
 		if x.r.State != pb.GetCycleResponse_STATE_COMMITTED || x.q.Cycle >= uint64(len(j.cycles)) {
 			continue
 		}
-		n := x.r.Netting
+		n := proto.CloneOf(x.r.Netting)
+		if n != nil { // The switch to version 4 changes it, and values judges it in each answer.
+			n.ValueSettledBp = j.cycles[x.q.Cycle].Netting.GetValueSettledBp()
+		}
 		j.hold(excludedFairly, "netting keeps to its budget, leaves out what fits only if that binds, and costs the same everywhere",
 			n.GetSteps() <= n.GetBudget() && (n.GetBound() || n.GetLeftOut() == 0) && proto.Equal(n, j.cycles[x.q.Cycle].Netting), x.entry, "cycle", x.q.Cycle, n)
 	}

@@ -130,21 +130,31 @@ func cashOf(obligations []*trade) *big.Int {
 	return sum
 }
 
-// values holds each cycle's shares of value against the outcomes of its obligations.
+// values holds each answer's shares of value against the outcomes of the cycle's obligations. From version 4 a member is told no share.
 func (j *judge) values() {
 	const whole = 10_000
+	shares := make([][2]uint64, len(j.cycles)) // rounded down and up
 	for number := 1; number < len(j.cycles); number++ {
 		c := j.cycles[number]
 		settled, tried := cashOf(c.settled), cashOf(slices.Concat(c.settled, c.leftOut))
-		reported, bound := uint64(c.Netting.GetValueSettledBp()), uint64(c.Netting.GetValueBoundBp())
-		if tried.Sign() == 0 {
+		shares[number] = [2]uint64{whole, whole}
+		if tried.Sign() != 0 {
+			share, rest := new(big.Int).QuoRem(settled.Mul(settled, big.NewInt(whole)), tried, new(big.Int))
+			shares[number] = [2]uint64{share.Uint64(), share.Uint64() + uint64(rest.Sign())}
+		}
+	}
+	for x := range answered[*pb.GetCycleRequest, *pb.GetCycleResponse](j) {
+		number := x.q.Cycle
+		if x.r.State != pb.GetCycleResponse_STATE_COMMITTED || number >= uint64(len(j.cycles)) {
 			continue
 		}
-		share, rest := new(big.Int).QuoRem(settled.Mul(settled, big.NewInt(whole)), tried, new(big.Int))
-		j.hold(excludedFairly, "a cycle reports the share of value that it settled", reported == share.Uint64(), "cycle", number, reported, "against", share)
+		reported, bound, share := uint64(x.r.Netting.GetValueSettledBp()), uint64(x.r.Netting.GetValueBoundBp()), shares[number]
+		mayTell, mayWithhold := j.net.protocolVersion(number) < 4, j.net.protocolVersion(j.net.open(x.Got)) >= 4
+		j.hold(excludedFairly, "a cycle reports the share of value that it settled, and from version 4 withholds it",
+			mayTell && reported == share[0] || mayWithhold && reported == 0, x.entry, "cycle", number, reported, "against", share[0])
 		j.hold(excludedFairly, "a cycle's bound is no less than what it settled, and no more than what it tried",
-			share.Uint64()+uint64(rest.Sign()) <= bound && bound <= whole, "cycle", number, bound, "against", share)
-		j.saw(excludedFairly, "a cycle that reports some of its value, but not all", 0 < reported && reported < whole)
+			share[1] <= bound && bound <= whole, x.entry, "cycle", number, bound, "against", share[0])
+		j.saw(excludedFairly, "a cycle that settles some of its value, but not all", 0 < share[0] && share[0] < whole)
 	}
 }
 

@@ -2209,8 +2209,8 @@ type Netting struct {
 	Bound bool `protobuf:"varint,3,opt,name=bound,proto3" json:"bound,omitempty"`
 	// How many of those members' obligations were excluded though they would have fitted.
 	LeftOut uint64 `protobuf:"varint,4,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	// The cash that the cycle settled, in ten-thousandths of the cash of all the obligations that it tried, rounded down.
-	// The amounts are for operators, since they could show what one member traded or lacked.
+	// Absent once the network is on protocol version 4, since it could tell what other members' trades are worth. Operators see the amounts.
+	// Before that, the cash that the cycle settled, in ten-thousandths of the cash of all the obligations that it tried, rounded down.
 	ValueSettledBp uint32 `protobuf:"varint,5,opt,name=value_settled_bp,json=valueSettledBp,proto3" json:"value_settled_bp,omitempty"`
 	// On the same scale and rounded up: no choice of whole obligations that members' funds cover settles more.
 	// It is 10,000, since a tighter bound could tell what a member holds. Operators see that one.

@@ -5,7 +5,6 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // Bob is not told what Ada lacks, but he is party to all the cycle's trades.
@@ -24,7 +23,7 @@ func TestACyclesSharesDoNotTellWhatAMemberHolds(t *testing.T) {
 		if exact := cycle.Netting.Value.Bound; exact > held {
 			t.Errorf("operators see the bound %d", exact)
 		}
-		_, bound = cycle.PublicValue().BasisPoints()
+		_, bound = cycle.PublicShares(w.Net)
 		return bound
 	}
 	story.Want(t, "the published bound", published(6789, 0), published(5678, 0))
@@ -34,23 +33,22 @@ func TestACyclesSharesDoNotTellWhatAMemberHolds(t *testing.T) {
 // Ada knows her own trade, and the cycle's counts say that it had only one other.
 func TestTheSettledShareDoesNotTellWhatAnotherTradeIsWorth(t *testing.T) {
 	t.Parallel()
-	published := func(worth uint64) (settled uint32) {
-		w := story.New(t)
+	published := func(worth uint64, edits ...func(*protocol.Genesis)) (settled uint32) {
+		w := story.New(t, edits...)
 		w.Deposit("ada", protocol.CashName, 100)
 		w.Deposit("bob", "GILT", 1)
 		w.Trade("ada", "bob", "GILT", 1, 100)
 		w.Trade("cyd", "dee", "GILT", 1, worth)
 		w.Settle()
-		settled, _ = new(w.Council.Cycle(1)).PublicValue().BasisPoints()
+		settled, _ = new(w.Council.Cycle(1)).PublicShares(w.Net)
 		return settled
 	}
-	knownbug.Expect(t, "settled-share-tells-amounts", `the published share`, func(t *testing.T) {
-		story.Want(t, "the published share", published(300), published(400))
-	})
+	story.Want(t, "the published share", published(300), published(400))
+	story.Want(t, "that of version 3, whose nodes must agree with older ones", published(300, func(g *protocol.Genesis) { g.Version = 3 }), 2500)
 }
 
 // Ada can pay for one of two equal trades.
-func TestAMembersBoundShowsADryMarket(t *testing.T) {
+func TestOnlyOperatorsSeeADryMarketInTheBound(t *testing.T) {
 	t.Parallel()
 	w := story.New(t)
 	w.Deposit("ada", protocol.CashName, 100)
@@ -60,7 +58,6 @@ func TestAMembersBoundShowsADryMarket(t *testing.T) {
 	w.Settle()
 	cycle := w.Council.Cycle(1)
 	story.Want(t, "the operators' bound", cycle.Netting.Value.Bound, 100)
-	knownbug.Expect(t, "members-bound-says-nothing", `the members' bound: got 200`, func(t *testing.T) {
-		story.Want(t, "the members' bound", cycle.PublicValue().Bound, 100)
-	})
+	_, bound := cycle.PublicShares(w.Net)
+	story.Want(t, "the members' bound", bound, 10_000)
 }

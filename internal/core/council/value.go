@@ -24,22 +24,26 @@ func valueOf(due search.Sum, fit netting.Fit) Value {
 	return Value{Due: uint64(due.Capped()), Settled: uint64(due.Sub(fit.Lost).Capped()), Bound: uint64(due.Sub(fit.LeastLost).Capped())}
 }
 
-// PublicValue is the Value that members may see. Its Bound is all that was due, since a tighter one tells a member's funds to whoever knows the others'.
-func (c *Cycle) PublicValue() Value {
-	v := c.Netting.Value
-	v.Bound = v.Due
-	return v
+// PublicShares returns the [Value.BasisPoints] that members may see. The bound is all that was due, since a tighter one tells a member's funds to
+// whoever knows the others'. From version 4 the settled share is zero, since a member who knows its own trades could work out the others' from it.
+func (c *Cycle) PublicShares(net *protocol.Network) (settled, bound uint32) {
+	if net.WithholdsSettledShare() {
+		return 0, wholeShare
+	}
+	settled, _ = c.Netting.Value.BasisPoints()
+	return settled, wholeShare
 }
+
+const wholeShare = 10_000
 
 // BasisPoints returns Settled and Bound in ten-thousandths of Due. It rounds the first down and the second
 // up, so that the bound stays true. Both are 10,000 if nothing was due.
 func (v Value) BasisPoints() (settled, bound uint32) {
-	const whole = 10_000
 	if v.Due == 0 {
-		return whole, whole
+		return wholeShare, wholeShare
 	}
 	divide := func(amount uint64) (quotient, remainder uint64) {
-		high, low := bits.Mul64(min(amount, v.Due), whole)
+		high, low := bits.Mul64(min(amount, v.Due), wholeShare)
 		return bits.Div64(high, low, v.Due)
 	}
 	below, _ := divide(v.Settled)

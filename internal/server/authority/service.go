@@ -63,7 +63,7 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 	response.Disturbed = cycle.Disturbed
 	if n := cycle.Netting; response.State == pb.GetCycleResponse_STATE_COMMITTED {
 		// It does not name the spenders or give amounts, for a member reads only its own business.
-		settled, bound := cycle.PublicValue().BasisPoints()
+		settled, bound := cycle.PublicShares(s.node.Net())
 		response.Netting = &pb.Netting{Steps: n.Steps, Budget: n.Budget, Bound: n.Bound(), LeftOut: n.Excluded, FellBack: n.FellBack, ValueSettledBp: settled, ValueBoundBp: bound}
 	}
 	var proofs sync.WaitGroup
