@@ -51,3 +51,14 @@ A computer without the note cannot know of such an id until then. Payments that 
 - A command that reaches nobody cannot know whether an earlier run has paid. It exits with 5, where a first run had 4.
 - A receipt's tag of a payment hashes its id and terms. With a random id an authority could not confirm a guess at them, and now it can, as with any id like `pay-1`.
 - Notes stay for dates, mandates' numbers, holds and draws.
+
+## Measured
+
+Whole commands against 15 processes on four cores of a busy host, on version 3. Each figure is the median of 25 runs, taken in turn, with the worst in brackets.
+
+| ms | 68e3ceba | without `--id` | with `--id` | a repeat | after 200 refusals, and at first |
+| --- | --- | --- | --- | --- | --- |
+| `transfer` | 99 (179) | 100 (178) | 89 (186) | 311 (2,144) | 118 and 99 |
+| `reserve` | 155 (240) | 187 (280) | 136 (173) | 105 (140) | 174 and 159 |
+
+The last column has medians of ten refused runs. A transfer's repeat came straight after the payment, and so waited for the replicas to agree on its time. The first limit for that wait, 1.9 s, was too short behind 200 ms links.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -194,7 +195,7 @@ func (c *caller) alreadyMade(ctx context.Context, p payment, id string, notes pa
 	}
 	when, under := "with an earlier release", ""
 	if id != "" {
-		asking, cancel := c.asideLimit(ctx)
+		asking, cancel := context.WithTimeout(ctx, min(c.timeout/2, 10*time.Second)) // The replicas agree on a time only after the event.
 		defer cancel()
 		when = p.when(asking, id)
 		under = " (id " + id + ")"
