@@ -292,7 +292,7 @@ func TestASweepCoversTheSellerThoughTheBuyerCannotPayYet(t *testing.T) {
 	passedAudit(t, w)
 }
 
-// Five members with scarce funds have many trades that end today, and a few new ones. Some books are netted as large ones, from drafts.
+// Five members with scarce funds have many trades that end today, and a few new ones, some of them urgent. Some books are netted as large ones, from drafts.
 func TestNoTradeEndsWithoutATurnWhileItsFundsAreLeftOver(t *testing.T) {
 	t.Parallel()
 	members, securities := []string{"ada", "bob", "cyd", "dee", "eve"}, []string{"GILT", "BUND"}
@@ -303,7 +303,14 @@ func TestNoTradeEndsWithoutATurnWhileItsFundsAreLeftOver(t *testing.T) {
 		trade := func(count int, timing protocol.Timing) {
 			for range count {
 				parties := random.Perm(len(members))
-				trades = append(trades, w.DatedTrade(timing, members[parties[0]], members[parties[1]], securities[random.IntN(2)], 1+random.Uint64N(3), 10+random.Uint64N(90)))
+				quantity, cash := 1+random.Uint64N(3), 10+random.Uint64N(90)
+				switch timing.Kind = protocol.Sale; random.IntN(10) {
+				case 0:
+					timing.Kind, cash = protocol.FreeDelivery, 0
+				case 1:
+					timing.Kind, quantity = protocol.PaymentAlone, 0
+				}
+				trades = append(trades, w.DatedTrade(timing, members[parties[0]], members[parties[1]], securities[random.IntN(2)], quantity, cash))
 			}
 		}
 		ending := protocol.Timing{LastDay: cast.Today.AddDays(1)}
@@ -316,6 +323,9 @@ func TestNoTradeEndsWithoutATurnWhileItsFundsAreLeftOver(t *testing.T) {
 			w.Deposit(member, securities[random.IntN(2)], 1+random.Uint64N(4))
 		}
 		trade(10, protocol.Timing{})
+		for _, o := range trades[len(trades)-int(seed%4):] {
+			w.Modify(o, protocol.BuyerParty, protocol.Conditions{Urgent: true})
+		}
 		if seed%2 == 1 {
 			w.DraftEveryBook()
 			w.CheckBalances()
