@@ -66,7 +66,7 @@ var planted = []bug{
 		{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
 	}},
 	{"a release by anyone", lockHolds, []edit{
-		{"../../core/council/reservation/request.go", "made.Beneficiary != q.Beneficiary || ", ""},
+		{"../../core/council/reservation/request.go", "made.Beneficiary != q.Beneficiary, ", ""},
 	}},
 	{"one signer counted five times", noPanic, []edit{
 		{"../../../protocol/attestation.go", "s.Signer <= a.Shares[i-1].Signer", "s.Signer < a.Shares[i-1].Signer"},
