@@ -211,10 +211,12 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 				return
 			}
 			risk, owed := Risk{Outcome: o, ShortOf: anyShort}, protocol.CashName
+			owes := o.Kind.HasCash()
 			if o.Seller == f.handle.name {
 				owed = o.ISIN
+				owes = o.Kind.HasQuantity()
 			}
-			if short[owed] {
+			if owes && short[owed] {
 				risk.ShortOf = owed
 			}
 			due := o.SettlementDate <= f.Day || o.FirstCycle <= f.early[o.SettlementDate]

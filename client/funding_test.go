@@ -106,6 +106,35 @@ func TestFundingIsForACutoffThatIsStillToSettle(t *testing.T) {
 	}
 }
 
+// Alice is short of cash and of the bond. A free delivery to her and a payment to her take neither.
+func TestWhatTakesNothingIsNotAtRisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.give(byzantineIn(func(m *pb.GetUnsettledResponse) {
+		pending := m.Outcomes[0].Status
+		m.Outcomes = nil
+		for row, o := range []*pb.Obligation{
+			{TradeId: "pays", Buyer: "alice", Seller: "bob", Cash: 1 << 40, Kind: "payment"},
+			{TradeId: "is paid", Buyer: "bob", Seller: "alice", Cash: 1, Kind: "payment"},
+			{TradeId: "delivers", Buyer: "bob", Seller: "alice", Quantity: 1 << 40, Kind: "free"},
+			{TradeId: "receives", Buyer: "alice", Seller: "bob", Quantity: 1, Kind: "free"},
+		} {
+			o.Isin = bond
+			m.Outcomes = append(m.Outcomes, &pb.Outcome{Obligation: o, Status: pending, Row: uint32(row)})
+		}
+	}), protocol.Council, 0, 1, 2, 3, 4, 5, 6)
+	f, err := w.alice.Funding(w.ctx, nil)
+	w.must(err)
+	var risks []string
+	for risk, err := range f.AtRisk(w.ctx) {
+		w.must(err)
+		risks = append(risks, risk.TradeID+" "+risk.ShortOf)
+	}
+	if want := []string{"pays CASH", "delivers " + bond}; !slices.Equal(risks, want) {
+		t.Errorf("at risk are %q", risks)
+	}
+}
+
 // Wrong clocks have cut six days of cycles during a halt. With a repair or without one, those try
 // a sale that is dated within them before the open cycle tries the purchase that would fund it.
 func TestFundingListsWhatEarlyCyclesPutAtRisk(t *testing.T) {

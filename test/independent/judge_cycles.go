@@ -301,6 +301,10 @@ func debitsOf(o *pb.Obligation) []debit {
 	return slices.DeleteFunc(both, func(d debit) bool { return d.amount == 0 })
 }
 
+func drawsOn(o *pb.Obligation, a account) bool {
+	return slices.ContainsFunc(debitsOf(o), func(d debit) bool { return d.account == a })
+}
+
 // excluded looks for an obligation that a cycle did not settle although both parties certainly had enough for it.
 func (j *judge) excluded() {
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {

@@ -169,7 +169,7 @@ func (j *judge) nettingCosts() {
 		j.saw(excludedFairly, "a root cause", !short.KnockOn)
 		if short.KnockOn {
 			failed := slices.ContainsFunc(j.cycles[t.final.Cycle].excluded, func(o *pb.Obligation) bool {
-				return o.Seller == short.Member && short.Asset == cash || o.Buyer == short.Member && short.Asset == o.Isin
+				return o.Seller == short.Member && short.Asset == cash && o.Cash > 0 || o.Buyer == short.Member && short.Asset == o.Isin && o.Quantity > 0
 			})
 			j.hold(excludedFairly, "a knock-on is of an asset that somebody failed to give that member in that cycle", failed, id, t.final)
 		}

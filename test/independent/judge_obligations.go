@@ -257,7 +257,7 @@ func (j *judge) toldFairly(t *trade, reader string, s *pb.Status) bool {
 	if short.member == reader {
 		return s.Shortfall.Lacked > 0 && short.asset != ""
 	}
-	owed := short == account{t.saved.Buyer, cash} || short == account{t.saved.Seller, t.saved.Isin}
+	owed := drawsOn(t.saved, short)
 	return s.Shortfall.Lacked == 0 && (owed || short.asset == "" && j.net.configVersionOf(s.Cycle).exclusion == "member")
 }
 
@@ -392,7 +392,7 @@ func (j *judge) ending(t *trade) {
 			return // Its reason is for heldStatus.
 		}
 		short := account{s.Shortfall.GetMember(), s.Shortfall.GetAsset()}
-		owed := short == account{id.buyer, cash} || short == account{id.seller, t.saved.Isin}
+		owed := drawsOn(t.saved, short)
 		j.hold(excludedFairly, "a rejection says which party lacked what", reason == "SHORTFALL" &&
 			(owed || ed.exclusion == "member" && (short.member == id.buyer || short.member == id.seller)), t.saved, s)
 	}

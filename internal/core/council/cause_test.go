@@ -76,6 +76,25 @@ func TestAShortfallInOtherBusinessIsMarked(t *testing.T) {
 	story.Want(t, "the other sale is unrelated", blamed(t, w, other, "ada", "BUND", false).Unrelated, true)
 }
 
+// Ada lacks cash and BUND for other business. A counterparty that it owes neither must not learn that.
+func TestAnAmountOfZeroDrawsOnNoAccount(t *testing.T) {
+	for _, lacks := range []string{cash, "BUND"} {
+		w := story.New(t, func(g *protocol.Genesis) { g.Exclusion = protocol.ExcludeMember })
+		w.Deposit("bob", "GILT", 20)
+		w.Deposit("bob", cash, 100)
+		var other protocol.Obligation
+		if lacks == cash {
+			w.Trade("ada", "bob", "GILT", 10, 100)
+			other = w.DatedTrade(protocol.Timing{Kind: protocol.FreeDelivery}, "ada", "bob", "GILT", 10, 0)
+		} else {
+			w.Trade("bob", "ada", "BUND", 10, 50)
+			other = w.DatedTrade(protocol.Timing{Kind: protocol.PaymentAlone}, "bob", "ada", "BUND", 0, 50)
+		}
+		w.Settle()
+		story.Want(t, "that the lack of "+lacks+" is unrelated", blamed(t, w, other, "ada", lacks, false).Unrelated, true)
+	}
+}
+
 // Bob is to pay Cyd 100, with 40 that Ada owes him and 60 of his own. Ada has nothing, and the council hears too late that Bob has withdrawn.
 func TestAMemberThatWithdrawsWhatItNeedsIsARootCause(t *testing.T) {
 	for _, rule := range []string{protocol.ExcludeObligation, protocol.ExcludeMember} {

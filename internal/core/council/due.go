@@ -453,7 +453,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 			}
 			if short := r.ShortfallAmount.Account; r.ShortfallAmount.Amount > 0 {
 				r.KnockOn = !rootCauses[r.shortfall]
-				r.Unrelated = short != protocol.AccountOf(e.terms.Buyer, protocol.Cash) && short != protocol.AccountOf(e.terms.Seller, e.terms.Security)
+				r.Unrelated = !e.terms.DrawsOn(short)
 			}
 			s.add(r)
 			switch {

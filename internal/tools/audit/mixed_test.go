@@ -30,22 +30,38 @@ func TestEveryKindOfRowAndChangeMixed(t *testing.T) {
 	for seed := *firstMixedSeed; seed < *firstMixedSeed+*mixedSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := newMixedHistory(t, seed)
-			for i := 0; seed%2 == 1 && i < len(h.Shards); i++ {
-				h.twins = append(h.twins, newDiskTwin(t, h.World, i))
-			}
-			h.deposit("ada", protocol.CashName, 20_000)
-			h.deposit("bob", "GILT", 2000)
-			for range 70 {
-				h.randomBlock()
-				h.randomProgress()
-			}
-			h.finish()
-			h.oracle.judgeOutcomes()
-			if report := exportOf(t, h.World).audit(); !report.Passed {
-				t.Fatal(report)
-			}
+			newMixedHistory(t, seed).play(seed%2 == 1)
 		})
+	}
+}
+
+// Two in three trades are free deliveries or payments alone, so their rows also meet those of sales under the same identities.
+func TestMixedHistoriesWithEveryKindOfTradePass(t *testing.T) {
+	for seed := *firstMixedSeed; seed < *firstMixedSeed+*mixedSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := newMixedHistory(t, seed)
+			h.kinds = true
+			h.play(seed%2 == 1)
+		})
+	}
+}
+
+// play writes a history, and has it judged and audited.
+func (h *mixedHistory) play(withTwins bool) {
+	for i := 0; withTwins && i < len(h.Shards); i++ {
+		h.twins = append(h.twins, newDiskTwin(h.t, h.World, i))
+	}
+	h.deposit("ada", protocol.CashName, 20_000)
+	h.deposit("bob", "GILT", 2000)
+	for range 70 {
+		h.randomBlock()
+		h.randomProgress()
+	}
+	h.finish()
+	h.oracle.judgeOutcomes()
+	if report := exportOf(h.t, h.World).audit(); !report.Passed {
+		h.t.Fatal(report)
 	}
 }
 
@@ -90,7 +106,7 @@ type mixedHistory struct {
 	oracle *mixedOracle
 	twins  []*diskTwin
 
-	urgentSides bool
+	urgentSides, kinds bool
 
 	serial   uint64
 	rows     []protocol.Obligation
@@ -167,6 +183,16 @@ func (h *mixedHistory) trade() (o protocol.Obligation) {
 	if h.IntN(8) == 0 {
 		o.AcceptByMS = uint64(h.Council.Network().Cutoff(h.Council.Closed()+1+h.Uint64N(3)).UnixMilli()) - h.Uint64N(2)
 	}
+	if h.kinds {
+		o.Kind = anyOf(h, protocol.Sale, protocol.FreeDelivery, protocol.PaymentAlone)
+	}
+	if !o.Kind.HasCash() {
+		o.Cash = 0
+	}
+	if !o.Kind.HasQuantity() {
+		o.Quantity = 0
+		o.Shape = 0
+	}
 	return o
 }
 
@@ -225,7 +251,7 @@ func (h *mixedHistory) asKind(o protocol.Obligation, kind int, saved *mixedTrade
 	case sideRow:
 		o.Venue = ""
 		o.TradeID = anyOf(h, o.TradeID, o.TradeID, "")
-		o.Cash -= anyOf[uint64](h, 0, 0, 1)
+		o.Cash -= min(o.Cash, anyOf[uint64](h, 0, 0, 1))
 		o = o.AsSide(party, reference)
 		o.Side.Hold = anyOf(h, true, false, false, false, false)
 		o.Side.Urgent = h.urgentSides && h.IntN(3) == 0
