@@ -110,7 +110,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [98 Bounding a cycle](98-bounding-a-cycle.md) | Hold nothing for each page; let records overflow to disk | Counting pages against the room (reasoned) | No rule changes |
 | [96 Room behind a backlog](96-room-behind-a-backlog.md) | A waiter is judged beside later cycles; a held cut is an outage of the next cycle; only operators see the tight bound | Calling a held cycle late; rounding the bound (both reasoned) | Every timely cycle must count |
 | [99 Judging the rest](99-judging-the-rest.md) | Members insist through a recovery, and every rule applies to the whole record | A full model of queues; sending lost payments again (both reasoned) | No rule needs an exception |
-| [101 Free deliveries](101-free-deliveries.md) | A signed kind allows one amount of zero; a free delivery is urgent, and claims places from its first cycle | Urgent alone (the first try); a notional value (reasoned) | It has no value to be ranked by, and a second cycle is too late |
+| [101 Free deliveries](101-free-deliveries.md) | A signed kind allows one amount of zero; a free delivery is urgent, and claims places from its first cycle | Urgent alone (the first try); a notional value (reasoned) | In a short book 65% settle, against 58% as sales |
 | [103 The seal](103-the-seal.md) | The council keeps each gateway folder's latest change, and a folder that lacks it only serves reads | More notes (built); a partial journal, a bare number (modelled) | Five wrong answers end, and 866 lines of notes go | |
 | [103a What a gateway sends by itself](103a-what-a-gateway-sends-by-itself.md) | Holds and revocations are retried from a table; lost withdrawals go before any side | Scanning open entries; waiting for the whole sweep (both reasoned) | A back office may repeat too slowly | |
 | [105 Disputed times](105-disputed-times.md) | Wait for the fourth reading when three disagree, and give no time rather than a wrong one | Clocks in precommits; readings at the vote; the proposer's clock | Nothing is added to finality. A slow clock beside a dead replica delays a statement by 10.8 s | |

@@ -45,4 +45,14 @@ func TestFreeDeliveriesAndPaymentsGoThroughGateways(t *testing.T) {
 	buyer.answers("GET", "iso20022?reference=IN", "", 200, "sese.025", "<Pmt>FREE<", "<AcctOwnrTxId>IN<")
 	buyer.answers("GET", "iso20022?reference=PAY", "", 200, "sese.025", "PFOD", ">12.50<", "DBIT")
 	await(t, "the payment to show", func() bool { return seller.cash() == before+1250 })
+
+	// Each counts towards the sum that it has, and an approver is told what leaves for nothing.
+	m.admin(bob, "sums", "--cash", "unlimited", "--face", "0")
+	m.admin(ada, "sums", "--cash", "0", "--face", "unlimited")
+	seller.instruct("MORE", "side", m.terms(ada, 5, "", `"kind": "free"`), "awaiting_approval OVER_DAILY_SUM")
+	buyer.instruct("MORE", "side", m.terms(ada, 0, "7.00", `"kind": "payment"`), "awaiting_approval OVER_DAILY_SUM")
+	t.Run("ThePage", func(t *testing.T) {
+		logIn(t, seller, "olive").shows("#approvals", "Deliver 5 of "+bond+" to "+ada+" free of payment")
+		logIn(t, buyer, "olive").shows("#approvals", "Pay 7.00 EUR to "+bob+" with no delivery")
+	})
 }
