@@ -2,7 +2,7 @@
 
 - **Severity:** outage
 - **Who is affected:** Members with a few hundred thousand open trades that use a gateway.
-- **What happens:** `ListCancellationRequests` ends with 503 every time, and blames the authorities. `GetFunding` does the same at a million open trades.
+- **What happens:** `ListCancellationRequests` ends with 503 every time, and blames the authorities. `GetFunding` does the same at a million open trades, and `SearchTrades` reads as much.
 - **What to do:** Read the status of the trade in question, which shows a request to cancel it. Ask counterparties to tell you of their requests.
 
 ## How it showed

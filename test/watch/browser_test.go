@@ -300,6 +300,8 @@ func TestTheDemoLetsANewcomerBreakIt(t *testing.T) {
 	p.click("#search button")
 	p.shows("#found", "Saved for cycle")
 	p.shows("#exposure", "margin-")
+	p.shows("#unfunded", "To deposit after cycle")
+	p.screenshot("demo")
 
 	// The first is the authority that the console has been reading.
 	control("kill", "authority/0")

@@ -17,10 +17,13 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// fits fails if anything in the elements can be seen only by scrolling sideways.
+// fits waits until nothing in the elements needs scrolling sideways to be seen.
 func (p page) fits(selector string) {
 	p.t.Helper()
-	p.evaluates(selector+" fits", fmt.Sprintf(`[...document.querySelectorAll(%q)].every(e => e.scrollWidth <= e.clientWidth)`, selector))
+	await(p.t, selector+" to fit", func() bool {
+		ok, _ := chromedp.Run(p.ctx, chromedp.Evaluate[bool](fmt.Sprintf(`[...document.querySelectorAll(%q)].every(e => e.scrollWidth <= e.clientWidth)`, selector)))
+		return ok
+	})
 }
 
 func TestTheConsoleAsksForTheDepositThatFundingAsksFor(t *testing.T) {

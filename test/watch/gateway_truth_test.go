@@ -149,13 +149,14 @@ func TestTheGatewaysPageInAnOutage(t *testing.T) {
 		_, unapproved := try[gw.ApproveResponse](hasty.by("chief"), named("PAY"))
 		return errors.Join(unheld, unapproved) == nil
 	})
-	clerk.shows("#unknown", "STOP", "may NOT be held")
+	clerk.shows("#unknown", "STOP", "may NOT be held", "The network has not answered lately.")
 	m.each(m.Resume, council...)
 	m.each(m.Resume, reserve...)
 
+	approver.shows("#unknown", "The network answered at ", `Press "Send again"`)
 	approver.click(`#unknown [aria-label^="Send again PAY"]`)
 	await(t, "the approval to be saved", func() bool {
-		if approver.count("#yes:not([hidden])") > 0 {
+		if approver.count("#yes:enabled") > 0 {
 			approver.click("#yes")
 		}
 		return strings.Contains(approver.text("#answer"), "is saved")

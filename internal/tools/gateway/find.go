@@ -67,11 +67,11 @@ func (f *finding) whyNoTrade() error {
 	case m != nil && f.target.reference() != "" && (m.row == nil || ended(&m.entry) || m.entry.Outcome == refused):
 		return refuse(noTrade, "That instruction has made no side and no trade. Its outcome is %s.", clauses(resultOf(&m.entry).Outcome, strings.TrimSuffix(resultOf(&m.entry).Advice, ".")))
 	case f.side.State == client.Unmatched:
-		return refuse(protocol.NotSaved, "The side is unmatched, so nothing was done. Send this again once it has matched, or cancel the side and send another.")
+		return refuse(protocol.NotSaved, "The side had not matched when this was sent, so nothing was done. Send this again after the match, or cancel the side and send another.")
 	case m == nil && f.name.Reference != "" && !f.arrived():
-		return refuse(protocol.NotSaved, "That names no side, so nothing was done. If the side came another way and has a trade id, give that too.")
+		return refuse(protocol.NotSaved, "That named no side when it was sent, so nothing was done. If the side came another way and has a trade id, give that too.")
 	}
-	return refuse(protocol.NotSaved, "That names no trade that is saved, so nothing was done.")
+	return refuse(protocol.NotSaved, "That named no saved trade when it was sent, so nothing was done.")
 }
 
 // shows returns the result that the network shows for a side or a trade which was named by its reference, or nil if it has not had it.

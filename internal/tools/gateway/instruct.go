@@ -234,7 +234,7 @@ func (o *order) turnAway(tx *store.Tx, err error) {
 	if len(reference) > protocol.MaxName {
 		reference = ""
 	}
-	tx.Log(o.entry.Caller, turnedAway, reference, o.result.Reason)
+	tx.Log(o.entry.Caller, store.TurnedAway, reference, o.result.Reason)
 }
 
 // admit takes an instruction whose reference is new.
@@ -287,9 +287,6 @@ func (n *names) admit(o *order, day *allowance) {
 	}
 	fail([]*order{o}, o.fault)
 }
-
-// turnedAway is the log's action for an instruction that is not recorded.
-const turnedAway = "turned-away"
 
 // letThrough moves on an entry that needs no approval, or has had it.
 func letThrough(e *store.Entry) {

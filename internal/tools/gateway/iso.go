@@ -272,7 +272,7 @@ func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.S
 		fault.Code = duplicateCode
 		fault.Why = clauses(errReferenceReused.Error(), fault.Why)
 	}
-	g.store.Later(ctx, func(tx *store.Tx) { tx.Log(callerOf(ctx).Name, turnedAway, fault.Reference, fault.Error()) })
+	g.store.Later(ctx, func(tx *store.Tx) { tx.Log(callerOf(ctx).Name, store.TurnedAway, fault.Reference, fault.Error()) })
 	return s.AdviseRefusal(w, fault)
 }
 

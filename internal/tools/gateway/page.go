@@ -18,7 +18,7 @@ const maxLoginForm = 4 << 10
 // mountPage adds the page for operations staff. It is empty until it has logged in, and then makes the calls that a program would.
 func (g *Gateway) mountPage(mux *http.ServeMux, sessions *site.Sessions) {
 	own, _ := fs.Sub(embedded, "web") // It is there, or this would not compile.
-	for _, name := range []string{"{$}", "operations.js", "sections.js", "operations.css"} {
+	for _, name := range []string{"{$}", "operations.js", "sections.js", "notices.js", "operations.css"} {
 		mux.Handle("GET /"+name, http.FileServerFS(own))
 	}
 	for _, name := range []string{"dom.js", "style.css", "icon.svg"} {

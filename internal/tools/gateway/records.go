@@ -51,7 +51,7 @@ func (g *Gateway) GetLog(ctx context.Context, request *gw.GetLogRequest) (*gw.Ge
 func ReadLog(ctx context.Context, s *store.Store, after uint64) (events []*gw.Event, _ error) {
 	unreadable, err := store.View(ctx, s, func(tx *store.Tx) (err error) {
 		for _, e := range tx.Events(after, pageSize) {
-			m := &gw.Event{Number: e.Number, At: timeText(e.At), Caller: e.Caller, Action: e.Action, Reference: e.Reference, Detail: e.Detail}
+			m := ofEvent(e)
 			if entry := tx.Numbered(e.Entry); entry != nil {
 				m.Instruction, err = instructionOf(entry)
 				if err != nil {
@@ -63,6 +63,28 @@ func ReadLog(ctx context.Context, s *store.Store, after uint64) (events []*gw.Ev
 		return nil
 	})
 	return events, errors.Join(err, unreadable)
+}
+
+func ofEvent(e store.Event) *gw.Event {
+	return &gw.Event{Number: e.Number, At: timeText(e.At), Caller: e.Caller, Action: e.Action, Reference: e.Reference, Detail: e.Detail}
+}
+
+// ListTurnedAway implements the API.
+func (g *Gateway) ListTurnedAway(ctx context.Context, request *gw.ListTurnedAwayRequest) (*gw.ListTurnedAwayResponse, error) {
+	return store.View(ctx, g.store, func(tx *store.Tx) *gw.ListTurnedAwayResponse {
+		response, events := new(gw.ListTurnedAwayResponse), tx.TurnedAway(request.After, pageSize+1)
+		if len(events) > pageSize {
+			events = events[:pageSize]
+			response.Next = events[pageSize-1].Number
+		}
+		for _, e := range events {
+			// An earlier entry is another instruction, whose reference this one reused.
+			if taken := tx.Entry(e.Reference); taken == nil || !taken.At.After(e.At) {
+				response.Events = append(response.Events, ofEvent(e))
+			}
+		}
+		return response
+	})
 }
 
 // GetInfo implements the API.

@@ -815,6 +815,7 @@ type Result struct {
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// A stable code, such as UNMATCHED for a side that is saved and waits for the other.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It is from the try that had this result, and is not renewed.
 	Advice string `protobuf:"bytes,4,opt,name=advice,proto3" json:"advice,omitempty"`
 	// The first cycle to which it applies.
 	Cycle uint64 `protobuf:"varint,5,opt,name=cycle,proto3" json:"cycle,omitempty"`
@@ -1487,6 +1488,104 @@ func (x *FindResponse) GetStatus() *Status {
 	return nil
 }
 
+type SearchTradesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The whole id or reference.
+	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchTradesRequest) Reset() {
+	*x = SearchTradesRequest{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchTradesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchTradesRequest) ProtoMessage() {}
+
+func (x *SearchTradesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchTradesRequest.ProtoReflect.Descriptor instead.
+func (*SearchTradesRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SearchTradesRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+type SearchTradesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 100, with each open part of a shaped trade apart.
+	Trades        []*Status `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
+	More          bool      `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchTradesResponse) Reset() {
+	*x = SearchTradesResponse{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchTradesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchTradesResponse) ProtoMessage() {}
+
+func (x *SearchTradesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchTradesResponse.ProtoReflect.Descriptor instead.
+func (*SearchTradesResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SearchTradesResponse) GetTrades() []*Status {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+func (x *SearchTradesResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type ListOpenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of the three, or empty for them all. It may also be provisional or refused, which are listed newest first.
@@ -1498,7 +1597,7 @@ type ListOpenRequest struct {
 
 func (x *ListOpenRequest) Reset() {
 	*x = ListOpenRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[17]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1609,7 @@ func (x *ListOpenRequest) String() string {
 func (*ListOpenRequest) ProtoMessage() {}
 
 func (x *ListOpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[17]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1622,7 @@ func (x *ListOpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListOpenRequest) GetOutcome() string {
@@ -1553,7 +1652,7 @@ type ListOpenResponse struct {
 
 func (x *ListOpenResponse) Reset() {
 	*x = ListOpenResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[18]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1664,7 @@ func (x *ListOpenResponse) String() string {
 func (*ListOpenResponse) ProtoMessage() {}
 
 func (x *ListOpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[18]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1677,7 @@ func (x *ListOpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListOpenResponse) GetRecords() []*Record {
@@ -1616,7 +1715,7 @@ type ListSidesRequest struct {
 
 func (x *ListSidesRequest) Reset() {
 	*x = ListSidesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[19]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1727,7 @@ func (x *ListSidesRequest) String() string {
 func (*ListSidesRequest) ProtoMessage() {}
 
 func (x *ListSidesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[19]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1740,7 @@ func (x *ListSidesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSidesRequest.ProtoReflect.Descriptor instead.
 func (*ListSidesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSidesRequest) GetAllegements() bool {
@@ -1675,7 +1774,7 @@ type ListSidesResponse struct {
 
 func (x *ListSidesResponse) Reset() {
 	*x = ListSidesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[20]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1786,7 @@ func (x *ListSidesResponse) String() string {
 func (*ListSidesResponse) ProtoMessage() {}
 
 func (x *ListSidesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[20]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1799,7 @@ func (x *ListSidesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSidesResponse.ProtoReflect.Descriptor instead.
 func (*ListSidesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListSidesResponse) GetSides() []*Status {
@@ -1727,7 +1826,7 @@ type ListCancellationRequestsRequest struct {
 
 func (x *ListCancellationRequestsRequest) Reset() {
 	*x = ListCancellationRequestsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1838,7 @@ func (x *ListCancellationRequestsRequest) String() string {
 func (*ListCancellationRequestsRequest) ProtoMessage() {}
 
 func (x *ListCancellationRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1851,7 @@ func (x *ListCancellationRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCancellationRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ListCancellationRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCancellationRequestsRequest) GetLimit() uint32 {
@@ -1772,7 +1871,7 @@ type ListCancellationRequestsResponse struct {
 
 func (x *ListCancellationRequestsResponse) Reset() {
 	*x = ListCancellationRequestsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1883,7 @@ func (x *ListCancellationRequestsResponse) String() string {
 func (*ListCancellationRequestsResponse) ProtoMessage() {}
 
 func (x *ListCancellationRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1896,7 @@ func (x *ListCancellationRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCancellationRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ListCancellationRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListCancellationRequestsResponse) GetTrades() []*Status {
@@ -1824,7 +1923,7 @@ type GetFundingRequest struct {
 
 func (x *GetFundingRequest) Reset() {
 	*x = GetFundingRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1935,7 @@ func (x *GetFundingRequest) String() string {
 func (*GetFundingRequest) ProtoMessage() {}
 
 func (x *GetFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1948,7 @@ func (x *GetFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFundingRequest.ProtoReflect.Descriptor instead.
 func (*GetFundingRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetFundingRequest) GetLimit() uint32 {
@@ -1877,7 +1976,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1988,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2001,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Need) GetDay() string {
@@ -1971,7 +2070,7 @@ type GetFundingResponse struct {
 
 func (x *GetFundingResponse) Reset() {
 	*x = GetFundingResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2082,7 @@ func (x *GetFundingResponse) String() string {
 func (*GetFundingResponse) ProtoMessage() {}
 
 func (x *GetFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2095,7 @@ func (x *GetFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFundingResponse.ProtoReflect.Descriptor instead.
 func (*GetFundingResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetFundingResponse) GetCutoff() string {
@@ -2056,7 +2155,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2167,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2180,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 type Position struct {
@@ -2097,7 +2196,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2208,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2221,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Position) GetAsset() string {
@@ -2163,7 +2262,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2274,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2287,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetPositionsResponse) GetCycle() uint64 {
@@ -2217,7 +2316,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2328,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2341,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListOutcomesRequest) GetFrom() string {
@@ -2272,7 +2371,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2383,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2396,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListOutcomesResponse) GetOutcomes() []*Status {
@@ -2329,7 +2428,7 @@ type ListMandatesRequest struct {
 
 func (x *ListMandatesRequest) Reset() {
 	*x = ListMandatesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2440,7 @@ func (x *ListMandatesRequest) String() string {
 func (*ListMandatesRequest) ProtoMessage() {}
 
 func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2453,7 @@ func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesRequest.ProtoReflect.Descriptor instead.
 func (*ListMandatesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 type MandateStatus struct {
@@ -2374,7 +2473,7 @@ type MandateStatus struct {
 
 func (x *MandateStatus) Reset() {
 	*x = MandateStatus{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2485,7 @@ func (x *MandateStatus) String() string {
 func (*MandateStatus) ProtoMessage() {}
 
 func (x *MandateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2498,7 @@ func (x *MandateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MandateStatus.ProtoReflect.Descriptor instead.
 func (*MandateStatus) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MandateStatus) GetMember() string {
@@ -2460,7 +2559,7 @@ type ListMandatesResponse struct {
 
 func (x *ListMandatesResponse) Reset() {
 	*x = ListMandatesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2571,7 @@ func (x *ListMandatesResponse) String() string {
 func (*ListMandatesResponse) ProtoMessage() {}
 
 func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2584,7 @@ func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesResponse.ProtoReflect.Descriptor instead.
 func (*ListMandatesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListMandatesResponse) GetMandates() []*MandateStatus {
@@ -2503,7 +2602,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2614,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2627,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 type ListReservationsResponse struct {
@@ -2541,7 +2640,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2652,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2665,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListReservationsResponse) GetMargins() []*Reservation {
@@ -2598,7 +2697,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2709,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2722,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetStatementRequest) GetFormat() string {
@@ -2686,7 +2785,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2797,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2810,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetStatementResponse) GetFiles() map[string]string {
@@ -2739,7 +2838,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2850,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2863,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetProofRequest) GetTarget() *Target {
@@ -2790,7 +2889,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2901,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2914,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -2834,7 +2933,7 @@ type RenewProofRequest struct {
 
 func (x *RenewProofRequest) Reset() {
 	*x = RenewProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2945,7 @@ func (x *RenewProofRequest) String() string {
 func (*RenewProofRequest) ProtoMessage() {}
 
 func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2958,7 @@ func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofRequest.ProtoReflect.Descriptor instead.
 func (*RenewProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RenewProofRequest) GetProof() []byte {
@@ -2878,7 +2977,7 @@ type RenewProofResponse struct {
 
 func (x *RenewProofResponse) Reset() {
 	*x = RenewProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2989,7 @@ func (x *RenewProofResponse) String() string {
 func (*RenewProofResponse) ProtoMessage() {}
 
 func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3002,7 @@ func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofResponse.ProtoReflect.Descriptor instead.
 func (*RenewProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RenewProofResponse) GetProof() []byte {
@@ -2923,7 +3022,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3034,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3047,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -2970,7 +3069,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3081,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3094,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetCycleResponse) GetCycle() uint64 {
@@ -3028,7 +3127,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3139,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3152,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -3080,7 +3179,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3191,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3204,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -3166,7 +3265,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3277,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3290,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetLogResponse) GetEvents() []*Event {
@@ -3199,6 +3298,104 @@ func (x *GetLogResponse) GetEvents() []*Event {
 		return x.Events
 	}
 	return nil
+}
+
+type ListTurnedAwayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTurnedAwayRequest) Reset() {
+	*x = ListTurnedAwayRequest{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTurnedAwayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTurnedAwayRequest) ProtoMessage() {}
+
+func (x *ListTurnedAwayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTurnedAwayRequest.ProtoReflect.Descriptor instead.
+func (*ListTurnedAwayRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ListTurnedAwayRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type ListTurnedAwayResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It leaves out those whose reference has since been taken by a good instruction.
+	Events []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// If there are more, give this as after.
+	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTurnedAwayResponse) Reset() {
+	*x = ListTurnedAwayResponse{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTurnedAwayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTurnedAwayResponse) ProtoMessage() {}
+
+func (x *ListTurnedAwayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTurnedAwayResponse.ProtoReflect.Descriptor instead.
+func (*ListTurnedAwayResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ListTurnedAwayResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListTurnedAwayResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
 }
 
 type GetInfoRequest struct {
@@ -3209,7 +3406,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3418,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3431,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 type GetInfoResponse struct {
@@ -3257,7 +3454,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3466,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3479,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetInfoResponse) GetFirm() string {
@@ -3470,7 +3667,12 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.TargetR\x06target\"v\n" +
 	"\fFindResponse\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.RecordR\x06record\x122\n" +
-	"\x06status\x18\x02 \x01(\v2\x1a.korvane.gateway.v1.StatusR\x06status\"A\n" +
+	"\x06status\x18\x02 \x01(\v2\x1a.korvane.gateway.v1.StatusR\x06status\")\n" +
+	"\x13SearchTradesRequest\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"^\n" +
+	"\x14SearchTradesResponse\x122\n" +
+	"\x06trades\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x06trades\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"A\n" +
 	"\x0fListOpenRequest\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"|\n" +
@@ -3584,7 +3786,12 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12A\n" +
 	"\vinstruction\x18\a \x01(\v2\x1f.korvane.gateway.v1.InstructionR\vinstruction\"C\n" +
 	"\x0eGetLogResponse\x121\n" +
-	"\x06events\x18\x01 \x03(\v2\x19.korvane.gateway.v1.EventR\x06events\"\x10\n" +
+	"\x06events\x18\x01 \x03(\v2\x19.korvane.gateway.v1.EventR\x06events\"-\n" +
+	"\x15ListTurnedAwayRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"_\n" +
+	"\x16ListTurnedAwayResponse\x121\n" +
+	"\x06events\x18\x01 \x03(\v2\x19.korvane.gateway.v1.EventR\x06events\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x10\n" +
 	"\x0eGetInfoRequest\"\x9b\x02\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x14\n" +
@@ -3601,12 +3808,13 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"face_today\x18\t \x01(\tR\tfaceToday\x12\x16\n" +
 	"\x06locked\x18\n" +
-	" \x01(\bR\x06locked2\xe6\r\n" +
+	" \x01(\bR\x06locked2\xbc\x0f\n" +
 	"\x0eGatewayService\x12U\n" +
 	"\bInstruct\x12#.korvane.gateway.v1.InstructRequest\x1a$.korvane.gateway.v1.InstructResponse\x12R\n" +
 	"\aApprove\x12\".korvane.gateway.v1.ApproveRequest\x1a#.korvane.gateway.v1.ApproveResponse\x12R\n" +
 	"\aDecline\x12\".korvane.gateway.v1.DeclineRequest\x1a#.korvane.gateway.v1.DeclineResponse\x12N\n" +
-	"\x04Find\x12\x1f.korvane.gateway.v1.FindRequest\x1a .korvane.gateway.v1.FindResponse\"\x03\x90\x02\x01\x12Z\n" +
+	"\x04Find\x12\x1f.korvane.gateway.v1.FindRequest\x1a .korvane.gateway.v1.FindResponse\"\x03\x90\x02\x01\x12f\n" +
+	"\fSearchTrades\x12'.korvane.gateway.v1.SearchTradesRequest\x1a(.korvane.gateway.v1.SearchTradesResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\bListOpen\x12#.korvane.gateway.v1.ListOpenRequest\x1a$.korvane.gateway.v1.ListOpenResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\tListSides\x12$.korvane.gateway.v1.ListSidesRequest\x1a%.korvane.gateway.v1.ListSidesResponse\"\x03\x90\x02\x01\x12\x8a\x01\n" +
 	"\x18ListCancellationRequests\x123.korvane.gateway.v1.ListCancellationRequestsRequest\x1a4.korvane.gateway.v1.ListCancellationRequestsResponse\"\x03\x90\x02\x01\x12`\n" +
@@ -3621,7 +3829,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"RenewProof\x12%.korvane.gateway.v1.RenewProofRequest\x1a&.korvane.gateway.v1.RenewProofResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\bGetCycle\x12#.korvane.gateway.v1.GetCycleRequest\x1a$.korvane.gateway.v1.GetCycleResponse\"\x03\x90\x02\x01\x12T\n" +
-	"\x06GetLog\x12!.korvane.gateway.v1.GetLogRequest\x1a\".korvane.gateway.v1.GetLogResponse\"\x03\x90\x02\x01\x12W\n" +
+	"\x06GetLog\x12!.korvane.gateway.v1.GetLogRequest\x1a\".korvane.gateway.v1.GetLogResponse\"\x03\x90\x02\x01\x12l\n" +
+	"\x0eListTurnedAway\x12).korvane.gateway.v1.ListTurnedAwayRequest\x1a*.korvane.gateway.v1.ListTurnedAwayResponse\"\x03\x90\x02\x01\x12W\n" +
 	"\aGetInfo\x12\".korvane.gateway.v1.GetInfoRequest\x1a#.korvane.gateway.v1.GetInfoResponse\"\x03\x90\x02\x01B:Z8korvane.example/korvane/api/korvane/gateway/v1;gatewayv1b\x06proto3"
 
 var (
@@ -3636,7 +3845,7 @@ func file_korvane_gateway_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_korvane_gateway_v1_gateway_proto_rawDescData
 }
 
-var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
 	(*Instruction)(nil),                      // 0: korvane.gateway.v1.Instruction
 	(*Trade)(nil),                            // 1: korvane.gateway.v1.Trade
@@ -3655,39 +3864,43 @@ var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
 	(*DeclineResponse)(nil),                  // 14: korvane.gateway.v1.DeclineResponse
 	(*FindRequest)(nil),                      // 15: korvane.gateway.v1.FindRequest
 	(*FindResponse)(nil),                     // 16: korvane.gateway.v1.FindResponse
-	(*ListOpenRequest)(nil),                  // 17: korvane.gateway.v1.ListOpenRequest
-	(*ListOpenResponse)(nil),                 // 18: korvane.gateway.v1.ListOpenResponse
-	(*ListSidesRequest)(nil),                 // 19: korvane.gateway.v1.ListSidesRequest
-	(*ListSidesResponse)(nil),                // 20: korvane.gateway.v1.ListSidesResponse
-	(*ListCancellationRequestsRequest)(nil),  // 21: korvane.gateway.v1.ListCancellationRequestsRequest
-	(*ListCancellationRequestsResponse)(nil), // 22: korvane.gateway.v1.ListCancellationRequestsResponse
-	(*GetFundingRequest)(nil),                // 23: korvane.gateway.v1.GetFundingRequest
-	(*Need)(nil),                             // 24: korvane.gateway.v1.Need
-	(*GetFundingResponse)(nil),               // 25: korvane.gateway.v1.GetFundingResponse
-	(*GetPositionsRequest)(nil),              // 26: korvane.gateway.v1.GetPositionsRequest
-	(*Position)(nil),                         // 27: korvane.gateway.v1.Position
-	(*GetPositionsResponse)(nil),             // 28: korvane.gateway.v1.GetPositionsResponse
-	(*ListOutcomesRequest)(nil),              // 29: korvane.gateway.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),             // 30: korvane.gateway.v1.ListOutcomesResponse
-	(*ListMandatesRequest)(nil),              // 31: korvane.gateway.v1.ListMandatesRequest
-	(*MandateStatus)(nil),                    // 32: korvane.gateway.v1.MandateStatus
-	(*ListMandatesResponse)(nil),             // 33: korvane.gateway.v1.ListMandatesResponse
-	(*ListReservationsRequest)(nil),          // 34: korvane.gateway.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),         // 35: korvane.gateway.v1.ListReservationsResponse
-	(*GetStatementRequest)(nil),              // 36: korvane.gateway.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),             // 37: korvane.gateway.v1.GetStatementResponse
-	(*GetProofRequest)(nil),                  // 38: korvane.gateway.v1.GetProofRequest
-	(*GetProofResponse)(nil),                 // 39: korvane.gateway.v1.GetProofResponse
-	(*RenewProofRequest)(nil),                // 40: korvane.gateway.v1.RenewProofRequest
-	(*RenewProofResponse)(nil),               // 41: korvane.gateway.v1.RenewProofResponse
-	(*GetCycleRequest)(nil),                  // 42: korvane.gateway.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),                 // 43: korvane.gateway.v1.GetCycleResponse
-	(*GetLogRequest)(nil),                    // 44: korvane.gateway.v1.GetLogRequest
-	(*Event)(nil),                            // 45: korvane.gateway.v1.Event
-	(*GetLogResponse)(nil),                   // 46: korvane.gateway.v1.GetLogResponse
-	(*GetInfoRequest)(nil),                   // 47: korvane.gateway.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),                  // 48: korvane.gateway.v1.GetInfoResponse
-	nil,                                      // 49: korvane.gateway.v1.GetStatementResponse.FilesEntry
+	(*SearchTradesRequest)(nil),              // 17: korvane.gateway.v1.SearchTradesRequest
+	(*SearchTradesResponse)(nil),             // 18: korvane.gateway.v1.SearchTradesResponse
+	(*ListOpenRequest)(nil),                  // 19: korvane.gateway.v1.ListOpenRequest
+	(*ListOpenResponse)(nil),                 // 20: korvane.gateway.v1.ListOpenResponse
+	(*ListSidesRequest)(nil),                 // 21: korvane.gateway.v1.ListSidesRequest
+	(*ListSidesResponse)(nil),                // 22: korvane.gateway.v1.ListSidesResponse
+	(*ListCancellationRequestsRequest)(nil),  // 23: korvane.gateway.v1.ListCancellationRequestsRequest
+	(*ListCancellationRequestsResponse)(nil), // 24: korvane.gateway.v1.ListCancellationRequestsResponse
+	(*GetFundingRequest)(nil),                // 25: korvane.gateway.v1.GetFundingRequest
+	(*Need)(nil),                             // 26: korvane.gateway.v1.Need
+	(*GetFundingResponse)(nil),               // 27: korvane.gateway.v1.GetFundingResponse
+	(*GetPositionsRequest)(nil),              // 28: korvane.gateway.v1.GetPositionsRequest
+	(*Position)(nil),                         // 29: korvane.gateway.v1.Position
+	(*GetPositionsResponse)(nil),             // 30: korvane.gateway.v1.GetPositionsResponse
+	(*ListOutcomesRequest)(nil),              // 31: korvane.gateway.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),             // 32: korvane.gateway.v1.ListOutcomesResponse
+	(*ListMandatesRequest)(nil),              // 33: korvane.gateway.v1.ListMandatesRequest
+	(*MandateStatus)(nil),                    // 34: korvane.gateway.v1.MandateStatus
+	(*ListMandatesResponse)(nil),             // 35: korvane.gateway.v1.ListMandatesResponse
+	(*ListReservationsRequest)(nil),          // 36: korvane.gateway.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),         // 37: korvane.gateway.v1.ListReservationsResponse
+	(*GetStatementRequest)(nil),              // 38: korvane.gateway.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),             // 39: korvane.gateway.v1.GetStatementResponse
+	(*GetProofRequest)(nil),                  // 40: korvane.gateway.v1.GetProofRequest
+	(*GetProofResponse)(nil),                 // 41: korvane.gateway.v1.GetProofResponse
+	(*RenewProofRequest)(nil),                // 42: korvane.gateway.v1.RenewProofRequest
+	(*RenewProofResponse)(nil),               // 43: korvane.gateway.v1.RenewProofResponse
+	(*GetCycleRequest)(nil),                  // 44: korvane.gateway.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),                 // 45: korvane.gateway.v1.GetCycleResponse
+	(*GetLogRequest)(nil),                    // 46: korvane.gateway.v1.GetLogRequest
+	(*Event)(nil),                            // 47: korvane.gateway.v1.Event
+	(*GetLogResponse)(nil),                   // 48: korvane.gateway.v1.GetLogResponse
+	(*ListTurnedAwayRequest)(nil),            // 49: korvane.gateway.v1.ListTurnedAwayRequest
+	(*ListTurnedAwayResponse)(nil),           // 50: korvane.gateway.v1.ListTurnedAwayResponse
+	(*GetInfoRequest)(nil),                   // 51: korvane.gateway.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),                  // 52: korvane.gateway.v1.GetInfoResponse
+	nil,                                      // 53: korvane.gateway.v1.GetStatementResponse.FilesEntry
 }
 var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	1,  // 0: korvane.gateway.v1.Instruction.side:type_name -> korvane.gateway.v1.Trade
@@ -3714,64 +3927,70 @@ var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	2,  // 21: korvane.gateway.v1.FindRequest.target:type_name -> korvane.gateway.v1.Target
 	7,  // 22: korvane.gateway.v1.FindResponse.record:type_name -> korvane.gateway.v1.Record
 	8,  // 23: korvane.gateway.v1.FindResponse.status:type_name -> korvane.gateway.v1.Status
-	7,  // 24: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
-	8,  // 25: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
-	8,  // 26: korvane.gateway.v1.ListCancellationRequestsResponse.trades:type_name -> korvane.gateway.v1.Status
-	24, // 27: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
-	24, // 28: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
-	8,  // 29: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
-	8,  // 30: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
-	27, // 31: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
-	8,  // 32: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
-	3,  // 33: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
-	32, // 34: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
-	5,  // 35: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
-	5,  // 36: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
-	49, // 37: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
-	2,  // 38: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
-	0,  // 39: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
-	45, // 40: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
-	9,  // 41: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
-	11, // 42: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
-	13, // 43: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
-	15, // 44: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
-	17, // 45: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
-	19, // 46: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
-	21, // 47: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
-	23, // 48: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
-	26, // 49: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
-	29, // 50: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
-	31, // 51: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
-	34, // 52: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
-	36, // 53: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
-	38, // 54: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
-	40, // 55: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
-	42, // 56: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
-	44, // 57: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
-	47, // 58: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
-	10, // 59: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
-	12, // 60: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
-	14, // 61: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
-	16, // 62: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
-	18, // 63: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
-	20, // 64: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
-	22, // 65: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
-	25, // 66: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
-	28, // 67: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
-	30, // 68: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
-	33, // 69: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
-	35, // 70: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
-	37, // 71: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
-	39, // 72: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
-	41, // 73: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
-	43, // 74: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
-	46, // 75: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
-	48, // 76: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
-	59, // [59:77] is the sub-list for method output_type
-	41, // [41:59] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	8,  // 24: korvane.gateway.v1.SearchTradesResponse.trades:type_name -> korvane.gateway.v1.Status
+	7,  // 25: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
+	8,  // 26: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
+	8,  // 27: korvane.gateway.v1.ListCancellationRequestsResponse.trades:type_name -> korvane.gateway.v1.Status
+	26, // 28: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
+	26, // 29: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
+	8,  // 30: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
+	8,  // 31: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
+	29, // 32: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
+	8,  // 33: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
+	3,  // 34: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
+	34, // 35: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
+	5,  // 36: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
+	5,  // 37: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
+	53, // 38: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
+	2,  // 39: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
+	0,  // 40: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
+	47, // 41: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
+	47, // 42: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
+	9,  // 43: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
+	11, // 44: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
+	13, // 45: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
+	15, // 46: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
+	17, // 47: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
+	19, // 48: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
+	21, // 49: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
+	23, // 50: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
+	25, // 51: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
+	28, // 52: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
+	31, // 53: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
+	33, // 54: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
+	36, // 55: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
+	38, // 56: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
+	40, // 57: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
+	42, // 58: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
+	44, // 59: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
+	46, // 60: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
+	49, // 61: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
+	51, // 62: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
+	10, // 63: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
+	12, // 64: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
+	14, // 65: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
+	16, // 66: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
+	18, // 67: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
+	20, // 68: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
+	22, // 69: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
+	24, // 70: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
+	27, // 71: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
+	30, // 72: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
+	32, // 73: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
+	35, // 74: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
+	37, // 75: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
+	39, // 76: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
+	41, // 77: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
+	43, // 78: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
+	45, // 79: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
+	48, // 80: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
+	50, // 81: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
+	52, // 82: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
+	63, // [63:83] is the sub-list for method output_type
+	43, // [43:63] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_korvane_gateway_v1_gateway_proto_init() }
@@ -3796,7 +4015,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 		(*Instruction_ReleaseReservation)(nil),
 	}
 	file_korvane_gateway_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{}
-	file_korvane_gateway_v1_gateway_proto_msgTypes[36].OneofWrappers = []any{
+	file_korvane_gateway_v1_gateway_proto_msgTypes[38].OneofWrappers = []any{
 		(*GetStatementRequest_Cycle)(nil),
 		(*GetStatementRequest_Day)(nil),
 	}
@@ -3806,7 +4025,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_gateway_v1_gateway_proto_rawDesc), len(file_korvane_gateway_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -224,3 +224,19 @@ func (tx *Tx) Events(after, most uint64) (all []Event) {
 		[]any{&e.Number, &e.At, &e.Caller, &e.Action, &e.Reference, &e.Detail, &e.Entry}, func() { all = append(all, e) })
 	return all
 }
+
+// TurnedAway is the log's action for an instruction that has no entry.
+const TurnedAway = "turned-away"
+
+const isTurnedAway = "action = '" + TurnedAway + "'"
+
+// mostDetail is how many characters of its detail [Tx.TurnedAway] gives for a line.
+const mostDetail = 300
+
+// TurnedAway returns the next lines with that action, newest first. After is 0 for the first.
+func (tx *Tx) TurnedAway(after, most uint64) (all []Event) {
+	e := Event{Action: TurnedAway}
+	tx.each("SELECT number, at, caller, reference, substr(detail, 1, ?) FROM log INDEXED BY turned WHERE "+isTurnedAway+" AND number <= ? ORDER BY number DESC LIMIT ?",
+		[]any{uint64(mostDetail), min(after-1, math.MaxInt64), most}, []any{&e.Number, &e.At, &e.Caller, &e.Reference, &e.Detail}, func() { all = append(all, e) })
+	return all
+}

@@ -51,6 +51,7 @@ CREATE TABLE IF NOT EXISTS changes (number INTEGER, name BLOB, PRIMARY KEY (numb
 CREATE TABLE IF NOT EXISTS lock (one INTEGER PRIMARY KEY, dropped INTEGER, number INTEGER, name BLOB, consent TEXT);
 CREATE TABLE IF NOT EXISTS retries (entry INTEGER PRIMARY KEY);
 CREATE INDEX IF NOT EXISTS failed ON entries (outcome, number) WHERE ` + isFailed + `;
+CREATE INDEX IF NOT EXISTS turned ON log (number) WHERE ` + isTurnedAway + `;
 CREATE INDEX IF NOT EXISTS stopped ON entries (number) WHERE ` + isStopped + `;`
 
 // A Store is safe for concurrent use, also beside other processes.

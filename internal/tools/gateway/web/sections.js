@@ -22,10 +22,12 @@ function describeDeal(t, info) {
 function describeTrade(t, info) {
   return sentence(t.isin && describeDeal(t, info), t.tolerance && `give or take ${money(t.tolerance, info)}`, `traded ${t.tradeDate}`,
     t.settlementDate && `to settle ${t.settlementDate}`, t.lastDay && `tried until ${t.lastDay}`, t.acceptBy && `if accepted by ${t.acceptBy}`,
-    t.tradeId?.length <= 64 && `id ${t.tradeId}`, t.venue && `through ${t.venue}`, t.shape && `in up to ${t.shape} parts`,
+    t.tradeId && !isPairID(t.tradeId) && `id ${t.tradeId}`, t.venue && `through ${t.venue}`, t.shape && `in up to ${t.shape} parts`,
     t.mayHold && "may be held");
 }
 
+// The network makes up an id for two sides that have none. It is longer than any other, and tells a person nothing.
+const isPairID = id => id?.length > 64;
 const describeTarget = t => sentence(t.reference, t.tradeId, t.buyer && `${t.buyer} buying from ${t.seller} on ${t.tradeDate}`);
 const kinds = {
   side: describeTrade, trade: describeTrade,
@@ -48,13 +50,19 @@ function describe({ instruction: { reference, ...rest }, onHold }, info) {
 
 export const describeResult = r => `${sentence(r.outcome.replace("_", " "), r.cycle && `from cycle ${r.cycle}`, r.reason)}. ${r.advice ?? ""}`;
 
-// A button holds all that it will ask and send. The dialog shows that, so a row that moves cannot turn a click into another act.
-function button(info, label, subject, method, request, caution) {
-  return info.rights.includes(method === "Instruct" ? "instruct" : "approve") &&
-    h("button", { "data-act": JSON.stringify({ label, subject, caution, method, request }), "aria-label": `${label} ${subject}` }, label);
+// doneWord says what a saved instruction has done, if that is more than to be saved.
+export function doneWord({ transfer, draw, margin, guarantee } = {}, result) {
+  const moved = transfer ?? draw;
+  return result.outcome === "saved" && (moved ? moved.asset === "CASH" ? "paid" : "delivered" : (margin ?? guarantee) && "reserved");
 }
 
-const change = (info, label, subject, target, caution) => button(info, label, subject, "Instruct", { instructions: [{ [label.toLowerCase()]: target }] }, caution);
+// A button holds all that it will ask and send. The dialog shows that, so a row that moves cannot turn a click into another act.
+function button(info, label, subject, method, request, more) {
+  return info.rights.includes(method === "Instruct" ? "instruct" : "approve") &&
+    h("button", { "data-act": JSON.stringify({ label, subject, method, request, ...more }), "aria-label": `${label} ${subject}` }, label);
+}
+
+const change = (info, label, subject, target, caution) => button(info, label, subject, "Instruct", { instructions: [{ [label.toLowerCase()]: target }] }, { caution });
 
 function recordButtons(record, info) {
   const { instruction, instructedBy, decidedBy, result } = record, { reference } = instruction, subject = `${reference}: ${describe(record, info)}`;
@@ -63,7 +71,7 @@ function recordButtons(record, info) {
     return change(info, "Cancel", subject, { reference });
   case "awaiting_approval":
     return instructedBy === info.caller ? change(info, "Cancel", subject, { reference }) :
-      ["Approve", "Decline"].map(method => button(info, method, `${subject}, as ${instructedBy} instructed`, method, { reference }));
+      ["Approve", "Decline"].map(method => button(info, method, `${subject}, as ${instructedBy} instructed`, method, { reference }, { instruction }));
   case "withheld":
     return ["Release", "Cancel"].map(label => change(info, label, subject, { reference }));
   case "unknown": case "provisional":
@@ -71,7 +79,8 @@ function recordButtons(record, info) {
       return result.reason === "DECLINING" ? button(info, "Decline", subject, "Decline", { reference }) : change(info, "Cancel", subject, { reference });
     }
     return [
-      button(info, "Send again", subject, "Instruct", { instructions: [instruction] }) || decidedBy && button(info, "Send again", subject, "Approve", { reference }),
+      button(info, "Send again", subject, "Instruct", { instructions: [instruction] }, { instruction }) ||
+        decidedBy && button(info, "Send again", subject, "Approve", { reference }, { instruction }),
       instruction.release && change(info, "Hold", describeTarget(instruction.release), instruction.release),
       (result.outcome === "provisional" || !meaningOfSilence(instruction)) && !instruction.mandate && change(info, "Cancel", subject, { reference })];
   }
@@ -83,13 +92,20 @@ const meaningOfSilence = ({ hold, release, cancel, urgent, notUrgent, revokeMand
   hold && "The trade may NOT be held, and can settle." || release && "The trade may be released, and can settle, or it may still be held." ||
   cancel && "It may NOT be cancelled." || revokeMandate && "The venue may STILL have its mandate." || (urgent || notUrgent) && "The mark may not have changed.";
 
-function explain({ instruction, result }) {
-  if (result.outcome !== "unknown") return `${result.reason}. ${result.advice ?? ""}`;
+export const tradeNamedBy = ({ hold, release, cancel, urgent, notUrgent }) => hold ?? release ?? cancel ?? urgent ?? notUrgent;
+
+// A result is from the last try, so the present state of the trade is told apart from it.
+function explain({ instruction, result }, { subjects }) {
+  const trade = !subjects.trouble && subjects.answer?.get(instruction.reference);
+  const now = trade && trade.state !== "unknown" && h("strong", ` The ${trade.state === "unmatched" ? "side" : "trade"} ${trade.reference ? `${trade.reference} ` : ""}is now ${stateOf(trade)}.`);
+  if (result.outcome !== "unknown") return [`When it was last sent: ${result.reason}. ${result.advice ?? ""}`, now];
   if (isStopped(result)) return "It is stopped here, and the network has yet to confirm that it never had it.";
-  return meaningOfSilence(instruction) || "The network may have it, so do not book it anew.";
+  const hasEnded = now && !isOpen(trade) && trade.state !== "unmatched";
+  return [hasEnded ? "It has had no answer." : meaningOfSilence(instruction) || "The network may have it, so do not book it anew.", now];
 }
 
 export function targetOf({ state, reference, trade: { tradeDate, buyer, seller, tradeId, venue } }) {
+  if (reference && isPairID(tradeId)) return { tradeDate, buyer, seller, reference };
   return { tradeDate, buyer, seller, tradeId, venue, reference: state === "unmatched" ? reference : undefined };
 }
 
@@ -133,10 +149,11 @@ const statuses = (all = [], more, none, info) => list(["Reference", "Trade", "Wh
   `${sentence(s.state === "rejected" && `rejected in cycle ${s.cycle}`, s.why) || stateOf(s)}${s.reason ? ` (${s.reason})` : ""}`, statusButtons(s, info),
 ]), more, none);
 
-function records({ records = [], next, incomplete }, none, info, explained) {
-  const found = list(["Reference", "Instruction", ...explained ? ["What that means"] : [], "Given by", "#Action"], records.map(r => [
-    r.instruction.reference, describe(r, info), ...explained ? [explain(r)] : [], `${r.instructedBy}, ${moment(r.instructedAt)}`, recordButtons(r, info),
-  ]), Boolean(next), none);
+// Feeds is given if the rows are to be explained.
+function records({ records = [], next, incomplete }, name, none, info, feeds) {
+  const found = list(["Reference", "Instruction", ...feeds ? ["What that means"] : [], "Given by", "#Action"], records.map(r => [
+    r.instruction.reference, describe(r, info), ...feeds ? [explain(r, feeds)] : [], `${r.instructedBy}, ${moment(r.instructedAt)}`, recordButtons(r, info),
+  ]), next && name, none);
   return incomplete ? [h("p", "This list may be incomplete: the gateway is looking for what a recovery has lost, or its folder is not sealed."), found] : found;
 }
 
@@ -150,7 +167,8 @@ function finding({ record, status }, info) {
     h("p", sentence(`Given by ${record.instructedBy} at ${moment(record.instructedAt)}`, record.decidedBy && `decided by ${record.decidedBy}`)),
     h("p", h("strong", known ? `It is ${sentence(stateOf(status),
       given && given.kind !== "free" && status.trade.cash && figure(status.trade.cash) !== figure(given.cash) && `for ${money(status.trade.cash, info)} as it was matched`,
-      status.state === "unmatched" && status.onHoldBy && "on hold", status.cycle && `as of cycle ${status.cycle}`, status.reason, status.why)}.` : `It is ${describeResult(record.result)}`)),
+      status.state === "unmatched" && status.onHoldBy && "on hold", status.cycle && `as of cycle ${status.cycle}`, status.reason, status.why)}.` :
+      `It is ${doneWord(record.instruction, record.result) ? `${doneWord(record.instruction, record.result)}.` : describeResult(record.result)}`)),
     status?.parts?.map(p => h("p", `Part ${p.part}, ${figure(p.trade.quantity)} ${price(p.trade, info)}: ${sentence(p.state, p.reason, p.why)}`)),
     h("p", recordButtons(record, info), status && statusButtons(status, info))];
 }
@@ -163,7 +181,18 @@ function needs(all = [], info) {
   ]));
 }
 
-const hasAny = feed => feed.trouble || feed.answer?.records;
+function whatNext({ funding, rejected }) {
+  const { answer, trouble, at } = funding ?? rejected;
+  return h("p.lock-line", answer && !trouble ? h("strong", `The network answered at ${clock(at)} UTC. Press "Send again" for each of these.`) : "The network has not answered lately.",
+    " The gateway sends only holds and revocations again by itself.");
+}
+
+const turnedAway = ({ events, next }) => [
+  h("p.muted", "The gateway did not take these, so nothing was done. One leaves the list when its reference is instructed rightly."),
+  list(["Reference", "Why", "Given by"], events.map(e => [e.reference, e.detail ?? "Its names could not be checked.", `${e.caller}, ${moment(e.at)}`]), next && "turnedAway", "None."),
+];
+
+const hasAny = feed => feed.trouble || feed.answer?.records.length > 0;
 
 export const sections = {
   account: (feeds, info) => [h("strong", info.firm), info.locked && h("strong.short", "Locked: the folder has gone back, so this gateway only serves reads"), h("span.muted",
@@ -175,14 +204,17 @@ export const sections = {
   held: ({ funding }, info) => funding && section("Held", funding, f => statuses(f.held, f.moreHeld && "funding", "No trade is held.", info)),
   unmatched: ({ unmatched }, info) => unmatched && section("Unmatched", unmatched, a => statuses(a.sides, a.more && "unmatched", "No side of yours is unmatched.", info)),
   alleged: ({ alleged }, info) => alleged && section("Alleged against you", alleged, a => statuses(a.sides, a.more && "alleged", "No side waits for yours.", info)),
-  approvals: ({ approvals }, info) => section("Awaiting approval", approvals, a => records(a, "Nothing awaits approval.", info)),
-  withheld: ({ withheld }, info) => hasAny(withheld) && section("Withheld at the gateway", withheld, a => records(a, "Nothing is withheld.", info)),
-  unknown: ({ unknown }, info) => hasAny(unknown) && section("Not yet answered", unknown, a => records(a, "All is answered.", info, true)),
-  provisional: ({ provisional }, info) => hasAny(provisional) && section("Refused for now", provisional, a => records(a, "Nothing is.", info, true)),
-  refused: ({ refused }, info) => hasAny(refused) && section("Refused, newest first", refused, a => records(a, "Nothing is refused.", info, true)),
+  approvals: ({ approvals }, info) => section("Awaiting approval", approvals, a => records(a, "approvals", "Nothing awaits approval.", info)),
+  withheld: ({ withheld }, info) => hasAny(withheld) && section("Withheld at the gateway", withheld, a => records(a, "withheld", "Nothing is withheld.", info)),
+  unknown: (feeds, info) => hasAny(feeds.unknown) && section("Not yet answered", feeds.unknown, a => [
+    a.records.length > 0 && whatNext(feeds), records(a, "unknown", "All is answered.", info, feeds)]),
+  provisional: (feeds, info) => hasAny(feeds.provisional) && section("Refused for now", feeds.provisional, a => records(a, "provisional", "Nothing is.", info, feeds)),
+  refused: (feeds, info) => hasAny(feeds.refused) && section("Refused, newest first", feeds.refused, a => records(a, "refused", "Nothing is refused.", info, feeds)),
+  turnedAway: ({ turnedAway: feed }) => (feed.trouble || feed.answer?.events.length > 0 || feed.answer?.next) && section("Refused on entry, newest first", feed, turnedAway),
   rejected: ({ rejected }, info) => section("Rejected, newest first", rejected, a => [
     h("p.muted", `From cycle ${a.since} on. These will never settle.`), statuses(a.trades, a.more && "rejected", "No trade has been rejected.", info)]),
   requests: ({ requests }, info) => requests && section("Counterparties ask to cancel", requests, a => statuses(a.trades, a.more && "requests", "No request waits for yours.", info)),
   found: ({ found }, info) => found && section(found.request.text, found, a => a.record ? finding(a, info) :
-    statuses(a.others, a.more, "No instruction of this gateway has that reference, and nor has anything that this page lists. A statement has what came another way.", info)),
+    [statuses(a.others, a.more, `No instruction of this gateway has that reference, and nor has ${info.venue ? "anything that this page lists" : "any open trade"}. A statement has the trades that have ended.`, info),
+      a.search.trouble && h("p.bad", `Other open trades may have it too, but could not be searched. ${a.search.trouble}`)]),
 };

@@ -32,6 +32,9 @@ const (
 	GatewayServiceDeclineProcedure = "/korvane.gateway.v1.GatewayService/Decline"
 	// GatewayServiceFindProcedure is the procedure name of the GatewayService's Find RPC.
 	GatewayServiceFindProcedure = "/korvane.gateway.v1.GatewayService/Find"
+	// GatewayServiceSearchTradesProcedure is the procedure name of the GatewayService's SearchTrades
+	// RPC.
+	GatewayServiceSearchTradesProcedure = "/korvane.gateway.v1.GatewayService/SearchTrades"
 	// GatewayServiceListOpenProcedure is the procedure name of the GatewayService's ListOpen RPC.
 	GatewayServiceListOpenProcedure = "/korvane.gateway.v1.GatewayService/ListOpen"
 	// GatewayServiceListSidesProcedure is the procedure name of the GatewayService's ListSides RPC.
@@ -64,6 +67,9 @@ const (
 	GatewayServiceGetCycleProcedure = "/korvane.gateway.v1.GatewayService/GetCycle"
 	// GatewayServiceGetLogProcedure is the procedure name of the GatewayService's GetLog RPC.
 	GatewayServiceGetLogProcedure = "/korvane.gateway.v1.GatewayService/GetLog"
+	// GatewayServiceListTurnedAwayProcedure is the procedure name of the GatewayService's
+	// ListTurnedAway RPC.
+	GatewayServiceListTurnedAwayProcedure = "/korvane.gateway.v1.GatewayService/ListTurnedAway"
 	// GatewayServiceGetInfoProcedure is the procedure name of the GatewayService's GetInfo RPC.
 	GatewayServiceGetInfoProcedure = "/korvane.gateway.v1.GatewayService/GetInfo"
 )
@@ -95,6 +101,14 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Find"),
 			Procedure:        GatewayServiceFindProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	gatewayServiceSearchTradesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("SearchTrades"),
+			Procedure:        GatewayServiceSearchTradesProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -202,6 +216,14 @@ var (
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
+	gatewayServiceListTurnedAwaySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListTurnedAway"),
+			Procedure:        GatewayServiceListTurnedAwayProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 	gatewayServiceGetInfoSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -222,6 +244,8 @@ type GatewayServiceClient interface {
 	Decline(context.Context, *v1.DeclineRequest) (*v1.DeclineResponse, error)
 	// Says what has become of an instruction, and of its trade.
 	Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error)
+	// Finds a member's open trades by a trade id or by either party's reference, however they came. It reads every open trade.
+	SearchTrades(context.Context, *v1.SearchTradesRequest) (*v1.SearchTradesResponse, error)
 	// Lists the instructions that are awaiting_approval, withheld or unknown, oldest first.
 	ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error)
 	// Lists unmatched sides.
@@ -248,6 +272,8 @@ type GatewayServiceClient interface {
 	GetCycle(context.Context, *v1.GetCycleRequest) (*v1.GetCycleResponse, error)
 	// Says who did what, oldest first.
 	GetLog(context.Context, *v1.GetLogRequest) (*v1.GetLogResponse, error)
+	// Lists the log's lines on instructions that were refused on entry, and so have no record, newest first.
+	ListTurnedAway(context.Context, *v1.ListTurnedAwayRequest) (*v1.ListTurnedAwayResponse, error)
 	// Describes the firm, the caller and the daily sums. It does not ask the network.
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 }
@@ -268,6 +294,8 @@ type GatewayServiceHandler interface {
 	Decline(context.Context, *v1.DeclineRequest) (*v1.DeclineResponse, error)
 	// Says what has become of an instruction, and of its trade.
 	Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error)
+	// Finds a member's open trades by a trade id or by either party's reference, however they came. It reads every open trade.
+	SearchTrades(context.Context, *v1.SearchTradesRequest) (*v1.SearchTradesResponse, error)
 	// Lists the instructions that are awaiting_approval, withheld or unknown, oldest first.
 	ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error)
 	// Lists unmatched sides.
@@ -294,6 +322,8 @@ type GatewayServiceHandler interface {
 	GetCycle(context.Context, *v1.GetCycleRequest) (*v1.GetCycleResponse, error)
 	// Says who did what, oldest first.
 	GetLog(context.Context, *v1.GetLogRequest) (*v1.GetLogResponse, error)
+	// Lists the log's lines on instructions that were refused on entry, and so have no record, newest first.
+	ListTurnedAway(context.Context, *v1.ListTurnedAwayRequest) (*v1.ListTurnedAwayResponse, error)
 	// Describes the firm, the caller and the daily sums. It does not ask the network.
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 }
@@ -307,6 +337,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceApproveSpec(), Handler: adapter.approve},
 		connect.Method{Spec: gatewayServiceDeclineSpec(), Handler: adapter.decline},
 		connect.Method{Spec: gatewayServiceFindSpec(), Handler: adapter.find},
+		connect.Method{Spec: gatewayServiceSearchTradesSpec(), Handler: adapter.searchTrades},
 		connect.Method{Spec: gatewayServiceListOpenSpec(), Handler: adapter.listOpen},
 		connect.Method{Spec: gatewayServiceListSidesSpec(), Handler: adapter.listSides},
 		connect.Method{Spec: gatewayServiceListCancellationRequestsSpec(), Handler: adapter.listCancellationRequests},
@@ -320,6 +351,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceRenewProofSpec(), Handler: adapter.renewProof},
 		connect.Method{Spec: gatewayServiceGetCycleSpec(), Handler: adapter.getCycle},
 		connect.Method{Spec: gatewayServiceGetLogSpec(), Handler: adapter.getLog},
+		connect.Method{Spec: gatewayServiceListTurnedAwaySpec(), Handler: adapter.listTurnedAway},
 		connect.Method{Spec: gatewayServiceGetInfoSpec(), Handler: adapter.getInfo},
 	)
 }
@@ -341,6 +373,10 @@ func (UnimplementedGatewayServiceHandler) Decline(context.Context, *v1.DeclineRe
 
 func (UnimplementedGatewayServiceHandler) Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.Find is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) SearchTrades(context.Context, *v1.SearchTradesRequest) (*v1.SearchTradesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.SearchTrades is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error) {
@@ -395,6 +431,10 @@ func (UnimplementedGatewayServiceHandler) GetLog(context.Context, *v1.GetLogRequ
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.GetLog is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) ListTurnedAway(context.Context, *v1.ListTurnedAwayRequest) (*v1.ListTurnedAwayResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.ListTurnedAway is not implemented")
+}
+
 func (UnimplementedGatewayServiceHandler) GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.GetInfo is not implemented")
 }
@@ -430,6 +470,14 @@ func (c *gatewayServiceClient) Decline(ctx context.Context, req *v1.DeclineReque
 func (c *gatewayServiceClient) Find(ctx context.Context, req *v1.FindRequest) (*v1.FindResponse, error) {
 	var res v1.FindResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceFindSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) SearchTrades(ctx context.Context, req *v1.SearchTradesRequest) (*v1.SearchTradesResponse, error) {
+	var res v1.SearchTradesResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceSearchTradesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -539,6 +587,14 @@ func (c *gatewayServiceClient) GetLog(ctx context.Context, req *v1.GetLogRequest
 	return &res, nil
 }
 
+func (c *gatewayServiceClient) ListTurnedAway(ctx context.Context, req *v1.ListTurnedAwayRequest) (*v1.ListTurnedAwayResponse, error) {
+	var res v1.ListTurnedAwayResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceListTurnedAwaySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *gatewayServiceClient) GetInfo(ctx context.Context, req *v1.GetInfoRequest) (*v1.GetInfoResponse, error) {
 	var res v1.GetInfoResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceGetInfoSpec(), req, &res); err != nil {
@@ -591,6 +647,18 @@ func (h gatewayServiceHandler) find(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.Find(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) searchTrades(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SearchTradesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SearchTrades(ctx, &req)
 	if err != nil {
 		return err
 	}
@@ -747,6 +815,18 @@ func (h gatewayServiceHandler) getLog(ctx context.Context, _ connect.Spec, strea
 		return err
 	}
 	res, err := h.svc.GetLog(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) listTurnedAway(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListTurnedAwayRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListTurnedAway(ctx, &req)
 	if err != nil {
 		return err
 	}
