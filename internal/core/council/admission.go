@@ -32,6 +32,8 @@ type waiter struct {
 type admission struct {
 	// inForce says that the cycle goes by these rules, and pending that its waiters have yet to be judged.
 	inForce, pending bool
+	// drains says that the cycle is of a later version. It goes by these rules only for what is still queued, and lends no room.
+	drains bool
 	// commit is the last one's place in the log.
 	commit release
 	rules  *cycleRules
@@ -59,6 +61,12 @@ func (c *Council) newAdmission() admission {
 	if releases := c.mandates.releases; a.inForce && len(releases) > 0 {
 		a.pending = true
 		a.commit = releases[len(releases)-1]
+	}
+	if c.rules.GrantsAllowances() {
+		a.drains = true
+		a.inForce = c.mandates.counts.latest.All > 0
+		a.pending = a.inForce
+		a.commit = release{cycle: c.settled + 1, mandates: a.commit.mandates}
 	}
 	return a
 }

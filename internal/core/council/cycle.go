@@ -45,6 +45,7 @@ type settlement struct {
 	configVersion uint32 // the latest when it was made
 	mandates      uint64 // how many the log had taken by then, from version 3
 	disturbed     bool   // whether it takes its cycle for disturbed
+	basis         allowanceBasis
 	fit           netting.Fit
 	late          bool                        // whether it takes its cycle for late
 	replies       [len(protocol.Groups)]reply // by ledger
@@ -259,7 +260,7 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 	case !c.heedLateness():
 		c.retry(CauseLate)
 	default:
-		cause := c.heedOutage()
+		cause := cmp.Or(c.heedOutage(), c.heedAllowances())
 		if cause != NoCause {
 			c.startOver(cause)
 			return
@@ -339,6 +340,7 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
 	s, end := c.settling, c.settling.cycleOutcomes
+	c.keepAllowances()
 	if c.disturbed() {
 		c.records.Put(disturbedKey(c.settled+1), nil)
 		c.countDisturbed()

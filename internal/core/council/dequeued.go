@@ -28,6 +28,9 @@ func (x *Exposures) editShadow(venue protocol.Venue, member protocol.Member, edi
 
 // beginShadows counts what came from a queue, and was open when the cycle opened.
 func (x *Exposures) beginShadows(c carried, w *waiting) {
+	if x.admission.drains {
+		return
+	}
 	for venue, members := range w.loads {
 		for member, l := range members {
 			if l.dequeued != (exposure{}) {
@@ -55,7 +58,7 @@ func (x *Exposures) shadeLater() {
 
 // mayHavePassedQueue reports whether the obligation at a position is a venue's new trade, and has come with credit or behind a queue.
 func (d *due) mayHavePassedQueue(position int) bool {
-	if !d.room.admission.inForce || position < d.carried.len() || d.venueAt(position) == 0 {
+	if !d.room.admission.inForce || d.room.admission.drains || position < d.carried.len() || d.venueAt(position) == 0 {
 		return false
 	}
 	return d.hasCredit || d.room.isBehind(new(d.waiterAt(position)))

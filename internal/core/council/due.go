@@ -7,6 +7,7 @@ import (
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
+	"korvane.example/korvane/internal/core/council/allowance"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/lots"
@@ -26,6 +27,9 @@ type due struct {
 	held []uint32
 	// queued has those that wait for room under a mandate, and dropped those that waited for a mandate which has since ended or shrunk.
 	queued, dropped []uint32
+	// allowed has the sorted positions of those that were over a mandate, and that the allowances cover with these draws.
+	allowed []uint32
+	draws   *allowance.Draws
 	// countsForWaits says that the cycle uses up some of their patience, and hasCredit that an outage is recent.
 	countsForWaits, hasCredit bool
 	// untried is held and queued together.
@@ -66,7 +70,7 @@ func (c *Council) dueFrom(t *Tally) *due {
 	return newDue(t, bars, c.nextDay(), queueing{
 		log: c.MandateLog(), outage: c.mandates.outages.before(t.cycle),
 		disturbed: s.disturbed, patience: c.patience(s.disturbed), ended: c.endedMandates(s.mandates, s.configVersion),
-	})
+	}, c.allowanceDeal())
 }
 
 // unfinished returns the oldest cycle that has an obligation without its outcome, or may have. Dated ones do not count.
@@ -77,7 +81,7 @@ func (c *Council) unfinished() uint64 {
 	return c.settled + 1
 }
 
-func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing) *due {
+func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing, deal allowanceDeal) *due {
 	d := &due{Tally: t, strands: t.strands(), room: t.venues.exposures.atCut(q.log, t.venues.over), countsForWaits: !q.disturbed, hasCredit: q.patience.credit > 0, bars: bars, nextDay: nextDay}
 	leaves := make([]protocol.Hash, len(t.shards))
 	var notDue []intake.Ref
@@ -95,7 +99,8 @@ func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing) *due {
 	d.withdraw(notDue)
 	slices.Sort(d.cancelled)
 	d.cancelled = slices.Compact(d.cancelled)
-	if t.venues.exposures.admission.inForce {
+	d.drawAllowances(deal)
+	if a := &t.venues.exposures.admission; a.inForce || a.drains {
 		d.sortWaiters(q)
 	} else {
 		d.sortQueues(q)
@@ -319,7 +324,7 @@ func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.S
 			}
 			o.note.wasQueued = o.note.wasQueued || d.mayHavePassedQueue(position)
 			o.remember()
-			if o.note.queued && d.venues.exposures.admission.inForce {
+			if o.note.queued && d.room.admission.inForce {
 				d.noteWait(&o)
 			}
 			visit(&o)
@@ -493,7 +498,9 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	outcome.PutOpen(records, d.cycle, append(open, c.waiting.lots.LastPages()...))
 	contents.Finish()
 	c.tree = tree.Finish(d.intake[0])
-	c.released = d.room.released(c.carried, &c.waiting)
+	if !d.room.admission.drains {
+		c.released = d.room.released(c.carried, &c.waiting)
+	}
 	c.lent = d.lent()
 	return c
 }

@@ -77,7 +77,11 @@ type Exposures struct {
 
 func (c *Council) newExposures() Exposures {
 	mandates := *c.governance.Mandates()
-	return Exposures{net: c.net, cycle: c.settled + 1, initial: mandates, log: c.MandateLog(), taken: mandates.Changes(), releases: c.mandates.releases, admission: c.newAdmission()}
+	x := Exposures{net: c.net, cycle: c.settled + 1, initial: mandates, log: c.MandateLog(), taken: mandates.Changes(), admission: c.newAdmission()}
+	if !c.rules.GrantsAllowances() {
+		x.releases = c.mandates.releases
+	}
+	return x
 }
 
 // begin counts what was open when the cycle opened. Before version 3, it returns the positions of the queued obligations that still have no room.
@@ -198,7 +202,7 @@ func (x *Exposures) judge(cycle uint64, r intake.Run, terms []netting.Obligation
 		buyerOver := !bought.within(buyer.limits.Cash)
 		sellerOver := !sold.within(seller.limits.Cash) || !delivered.within(seller.limits.Face)
 		switch {
-		case x.admission.inForce:
+		case x.admission.inForce && (cycle == x.cycle || !x.admission.drains):
 			if (buyerOver || sellerOver) && cycle == x.cycle && x.admission.presses(r.Timing) && x.press(r.Venue, o, buyerOver, sellerOver) {
 				buyerOver = false
 				sellerOver = false

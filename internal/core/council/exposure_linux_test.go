@@ -59,7 +59,7 @@ func BenchmarkMandates(b *testing.B) {
 					t.Add(shard, intake.Chunk{Last: true})
 				}
 				cut := time.Now()
-				d := newDue(t, lastBars{}, 0, queueing{})
+				d := newDue(t, lastBars{}, 0, queueing{}, allowanceDeal{})
 				d.hashOutcomes([]netting.Shortfall{}, carrying{})
 				b.ReportMetric(time.Since(cut).Seconds()*1000, "ms-after-cut")
 				locking := time.Now()

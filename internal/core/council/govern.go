@@ -114,7 +114,7 @@ func (c *Council) heedNews() {
 		s.disturbed = c.disturbed()
 	}
 	s.configVersion = c.net.ConfigVersion
-	if news && s.due != nil {
+	if redeal := c.renewBasis(); redeal || news && s.due != nil {
 		s.due = c.dueFrom(s.due.Tally)
 	}
 }

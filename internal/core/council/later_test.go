@@ -11,7 +11,7 @@ import (
 
 // behindALedger has Ada buy for these amounts in one cycle after another, under a limit of 100, and leaves the last cycle open. Zero is no trade.
 func behindALedger(t *testing.T, amounts ...uint64) (w *story.World, trades []protocol.Obligation) {
-	w = exchange(t)
+	w = exchange(t, versionThree)
 	w.Give(w.NextMandate("ada", xams, 100, 0))
 	for i, amount := range amounts {
 		if i > 0 {

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council/allowance"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
@@ -16,12 +17,13 @@ import (
 
 // A mandateHistory is that memory. Its lists are only appended to or replaced, so a tally can share them.
 type mandateHistory struct {
-	changes  []limitChange // oldest first, up to the latest that the log has taken
-	releases []release     // oldest first
-	outages  outages       // of version 2
-	patience patience
-	counts   queueCounts
-	later    laterCount
+	changes    []limitChange // oldest first, up to the latest that the log has taken
+	releases   []release     // oldest first
+	outages    outages       // of version 2
+	patience   patience
+	counts     queueCounts
+	later      laterCount
+	allowances allowance.Book
 }
 
 // A limitChange is one mandate that the log has taken, with the cycle that was open.
@@ -83,14 +85,14 @@ func (h *mandateHistory) endBlock(height uint64, g *governance.StateMachine) {
 type MandateLog struct {
 	changes []limitChange
 	taken   uint64
-	// queues says that an outage lets that cycle queue what is over a mandate, and cut that it is closed.
+	// queues says that an outage may let that cycle keep what is over a mandate, and cut that it is closed.
 	queues, cut bool
 }
 
 // MandateLog returns the mandates that a tally needs, as far as the council has come.
 func (c *Council) MandateLog() MandateLog {
 	cycle := c.settled + 1
-	return MandateLog{changes: c.mandates.changes, taken: c.governance.Mandates().Changes(), queues: c.mandates.outages.before(cycle).lingers(cycle), cut: c.closed >= cycle}
+	return MandateLog{changes: c.mandates.changes, taken: c.governance.Mandates().Changes(), queues: c.rules.GrantsAllowances() || c.mandates.outages.before(cycle).lingers(cycle), cut: c.closed >= cycle}
 }
 
 // Taken returns how many mandates the log had taken in all.

@@ -31,6 +31,7 @@ func (n *latestConfig) rulesOf(cycle uint64, earlier *cycleRules) *cycleRules {
 func (n *latestConfig) KeepsDatesAfterOutcomes() bool { return n.network().KeepsDatesAfterOutcomes() }
 func (n *latestConfig) PacksSnapshots() bool          { return n.network().PacksSnapshots() }
 func (n *latestConfig) ShutsOutLedgers() bool         { return n.network().ShutsOutLedgers() }
+func (n *latestConfig) KeepsAllowances() bool         { return n.network().GrantsAllowances() }
 func (n *latestConfig) KeepsOutages() bool            { return n.network().MeasuresOutages() }
 func (n *latestConfig) TimesOutages() bool            { return n.network().TimesOutages() }
 func (n *latestConfig) SparesShrinkingBacklogs() bool { return n.network().SparesShrinkingBacklogs() }
@@ -50,6 +51,7 @@ func (r *cycleRules) BlamesHoldsUnderEitherRule() bool {
 func (r *cycleRules) BoundsNetting() bool        { return r.network().BoundsNetting() }
 func (r *cycleRules) DraftsBooks() bool          { return r.network().DraftsBooks() }
 func (r *cycleRules) FreesSettledPlaces() bool   { return r.network().FreesSettledPlaces() }
+func (r *cycleRules) GrantsAllowances() bool     { return r.network().GrantsAllowances() }
 func (r *cycleRules) HoldsTheMarket() bool       { return r.network().HoldsTheMarket() }
 func (r *cycleRules) MeasuresOutages() bool      { return r.network().MeasuresOutages() }
 func (r *cycleRules) NetsMoreFairly() bool       { return r.network().NetsMoreFairly() }

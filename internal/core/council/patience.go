@@ -107,17 +107,19 @@ func (d *due) sortWaiters(q queueing) {
 	}
 }
 
-func (d *due) hasWaiters() bool { return len(d.room.over)+len(d.room.revocable) > 0 }
+func (d *due) hasWaiters() bool {
+	return d.room.admission.inForce && len(d.room.over)+len(d.room.revocable) > 0
+}
 
 // rejectsForMandates reports whether the cycle rejects anything that is over a mandate, or was.
 func (d *due) rejectsForMandates() bool {
-	return len(d.room.over) > len(d.queued) || len(d.dropped) > 0
+	return d.hasWaiters() && (len(d.room.over) > len(d.queued) || len(d.dropped) > 0)
 }
 
 // mayQueue rules on a trade that has no room.
 func (j *waitJudge) mayQueue(w *waiter) bool {
 	_, joins := slices.BinarySearch(j.room.admission.joining, w.position)
-	if w.cycle == j.cycle && j.patience.credit == 0 && !joins && !j.room.isBehind(w) {
+	if w.cycle == j.cycle && (j.room.admission.drains || j.patience.credit == 0 && !joins && !j.room.isBehind(w)) {
 		return false
 	}
 	return !j.endsAnyway(int(w.position)) && !j.hopeless(w) && !j.tooOld(w)
@@ -155,7 +157,7 @@ func (d *due) noteWait(r *ruling) {
 // that a queued trade would pay or deliver to, or another such shortfall's obligation would. The cycle spares them, as a late one does.
 // A venue's trade may hold the very room that the queue needs. So without credit, those are spared only while queued trades settle.
 func (d *due) awaitingQueues(shortfalls []netting.Shortfall) (positions []uint32) {
-	if !d.hasWaiters() || !d.venues.exposures.admission.inForce {
+	if !d.hasWaiters() {
 		return nil
 	}
 	staysQueued := func(position int) bool { return d.borrows(position) && !d.endsAnyway(position) }
@@ -242,10 +244,11 @@ func (c *Council) keepPatience() {
 		}
 	}
 	count := intake.CountQueues(c.net.network(), cycle, queued)
-	if h.patience.credit == 0 && count.All == 0 {
+	drains := c.rules.GrantsAllowances()
+	if (drains || h.patience.credit == 0) && count.All == 0 {
 		h.patience = patience{}
 	}
-	if len(s.due.venues.stretches) > 0 || count.All != h.counts.latest.All {
+	if len(s.due.venues.stretches) > 0 && !drains || count.All != h.counts.latest.All {
 		h.counts.latest = count
 	}
 }
@@ -260,7 +263,7 @@ func (c *Council) takeQueueCount(e machine.Entry) {
 
 // MayHaveQueue reports whether a commit that this council has yet to reach could end the wait of a queued trade, if so many cycles have been cut.
 func (c *Council) MayHaveQueue(closed uint64) bool {
-	return c.net.KeepsOutages() && closed > c.settled && (c.mandates.counts.latest.All > 0 || closed > c.settled+1)
+	return c.net.KeepsOutages() && closed > c.settled && (c.mandates.counts.latest.All > 0 || closed > c.settled+1 && !c.rules.GrantsAllowances())
 }
 
 // QueueCount returns the latest count of the queues, and the cycle of the last that the log has. The authorities sign it if it is of a later one.

@@ -75,7 +75,7 @@ func TestARevocationBeforeATradeWasSavedDoesNotStopIt(t *testing.T) {
 // The small trade is saved one or two cycles after the large one, whose seller is short, and before any room has come back.
 func TestATradeWithinItsMandateIsNeverPushedOut(t *testing.T) {
 	for cuts := 1; cuts <= 2; cuts++ {
-		w := exchange(t)
+		w := exchange(t, versionThree)
 		w.Give(w.NextMandate("ada", xams, 15, 0))
 		missCycles(w, 3)
 		trades := []protocol.Obligation{w.VenueTrade(xams, "ada", "bob", "GILT", 1, 6), w.VenueTrade(xams, "ada", "bob", "BUND", 1, 12)}
@@ -91,7 +91,7 @@ func TestATradeWithinItsMandateIsNeverPushedOut(t *testing.T) {
 
 // With no outage, both come between a cut and its commit.
 func TestATradeThatIsJudgedAgainPushesOutNone(t *testing.T) {
-	w := exchange(t)
+	w := exchange(t, versionThree)
 	w.Give(w.NextMandate("ada", xams, 15, 0))
 	w.VenueTrade(xams, "ada", "bob", "GILT", 1, 6)
 	w.Cut()

@@ -36,7 +36,7 @@ func TestAnOutlookForetellsThatAQueueTakesTheRoomOfALaterCyclesTrade(t *testing.
 
 // From version 3 the small trade is open, and the queue only borrows.
 func TestAnOutlookDoubtsNoLaterCyclesTradeThatFitsBesideAQueue(t *testing.T) {
-	w := exchange(t)
+	w := exchange(t, versionThree)
 	w.Give(w.NextMandate("ada", xams, 15, 0))
 	missCycles(w, 3)
 	for _, cash := range []uint64{6, 12} {

@@ -2,6 +2,7 @@ package council_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,9 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// versionThree is the last in which anything is queued.
+func versionThree(g *protocol.Genesis) { g.Version = 3 }
+
 func versionTwo(g *protocol.Genesis) { g.Version = 2 }
 
 // missCycles closes the open cycle and so many more at once.
@@ -19,9 +23,9 @@ func missCycles(w *story.World, cycles uint64) {
 	w.Run()
 }
 
-// roomForOne gives Ada a mandate with room for one of the trades of sendQueue.
+// roomForOne gives Ada a mandate with room for one of the trades of sendQueue, in version 3 unless an edit says otherwise.
 func roomForOne(t *testing.T, edits ...func(*protocol.Genesis)) *story.World {
-	w := exchange(t, edits...)
+	w := exchange(t, slices.Insert(edits, 0, versionThree)...)
 	w.Give(w.NextMandate("ada", xams, 10, 0))
 	return w
 }
@@ -82,7 +86,7 @@ func TestWhatBecomesOfAQueue(t *testing.T) {
 			w.Submit(w.Obligation(trades[2].Cancellation()))
 		}, []string{"ssrq", "ssrs"}},
 	} {
-		for version := 2; version <= protocol.Version; version++ {
+		for version := 2; version <= 3; version++ {
 			if version > 2 && name == "a key is replaced" {
 				c.want = []string{"sooo"}
 			}
@@ -161,7 +165,7 @@ func TestFromVersionThreeATradeIsQueuedBehindOneThatWaitsForItsDate(t *testing.T
 
 func TestAVenueCannotQueueWithoutBound(t *testing.T) {
 	// From version 3, the one that settles has held a place too.
-	for version, beyond := range map[int]int64{2: 2, protocol.Version: 1} {
+	for version, beyond := range map[int]int64{2: 2, 3: 1} {
 		w := roomForOne(t, smallQueues, func(g *protocol.Genesis) { g.Version = version })
 		missCycles(w, 30)
 		for range 6 {

@@ -38,7 +38,7 @@ func TestATradeWaitsForTheRoomThatAnOutageKeptFromItsMandate(t *testing.T) {
 			}
 		}, []protocol.Reason{ok, ok, over, over}, []protocol.Reason{ok, over, over, over}},
 	} {
-		for version, want := range map[int][]protocol.Reason{2: c.want, protocol.Version: c.later} {
+		for version, want := range map[int][]protocol.Reason{2: c.want, 3: c.later} {
 			t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
 				w := exchange(t, func(g *protocol.Genesis) { g.Version = version })
 				w.Give(w.NextMandate("ada", xams, 100, 0))

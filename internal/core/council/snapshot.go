@@ -42,7 +42,7 @@ func (c *Council) SnapshotParts() [][]byte {
 			b = wire.AppendBool(b, c.settling.thrifty)
 		}
 	}
-	return append(parts, c.appendNotices(c.appendOutages(c.appendDrafts(c.appendLateness(b)))))
+	return append(parts, c.appendAllowances(c.appendNotices(c.appendOutages(c.appendDrafts(c.appendLateness(b))))))
 }
 
 // encodeInParts encodes so many items, side by side. There may be millions, and a list that grew to hold them all would be copied many times.
@@ -87,6 +87,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.readDrafts(r)
 	s.readOutages(r)
 	s.readNotices(r)
+	s.readAllowances(r)
 	if err := r.Done(); err != nil {
 		return err
 	}

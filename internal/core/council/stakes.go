@@ -79,3 +79,11 @@ func (s Stakes) CutWait(net *protocol.Network, cycle, due uint64) time.Duration 
 	}
 	return min(length, backlogWait)
 }
+
+// RevocationWait returns for how long the council must have been there after a cycle's cut-off, if it was away about then, before the cycle is cut.
+func (s Stakes) RevocationWait(net *protocol.Network, cycle uint64) time.Duration {
+	if !s.AnyMandate || !net.GrantsAllowances() {
+		return 0
+	}
+	return min(Span{First: cycle, Last: cycle}.Length(net), backlogWait)
+}

@@ -142,7 +142,7 @@ func TestATradeKeepsItsTriesWhileAQueueOutlastsTheCredit(t *testing.T) {
 
 // Ada's sale needs her purchase, which needs the sale's room.
 func TestATradeThatHoldsUpTheQueueItAwaitsIsSparedOnlyOnCredit(t *testing.T) {
-	w := exchange(t, carry(1))
+	w := exchange(t, versionThree, carry(1))
 	w.Give(w.NextMandate("ada", xams, 10, none))
 	w.Deposit("bob", "BUND", 1)
 	w.Deposit("bob", cash, 10)

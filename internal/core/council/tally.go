@@ -226,6 +226,9 @@ func (t *Tally) take(shard int) {
 	t.runs[len(t.runs)-1].length += uint32(r.Count)
 	t.venues.add(t.cycle, r, terms, t.rows.Len())
 	overBefore, _ := slices.BinarySearch(t.venues.over, uint32(t.rows.Len()))
+	if t.venues.exposures.admission.drains { // What is over may yet be accepted, and must then wait for its date.
+		overBefore = len(t.venues.over)
+	}
 	t.dates.add(t.cycle, r, terms, t.rows.Len(), t.venues.over[overBefore:])
 	t.stakes.add(t.dates.timingAt(t.rows.Len()).last, r.Venue != 0)
 	t.rows.Add(terms)

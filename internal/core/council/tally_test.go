@@ -77,7 +77,7 @@ func TestATallyDoesNotDependOnHowItsChunksCame(t *testing.T) {
 					tally.Add(shard, first)
 				}
 			}
-			d := newDue(tally, lastBars{}, 0, queueing{})
+			d := newDue(tally, lastBars{}, 0, queueing{}, allowanceDeal{})
 			for position, ref := range byAge {
 				found, _ := positionOf(d.strands, ref)
 				if d.refAt(position) != ref || int(found) != position || d.rows.Terms(position) != terms[position] {

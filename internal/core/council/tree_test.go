@@ -21,7 +21,7 @@ func dueOf(contributions ...[]netting.Obligation) *due {
 	for shard, terms := range contributions {
 		t.Add(shard, intake.Chunk{Terms: terms, Runs: []intake.Run{{Height: uint64(shard), Count: len(terms)}}, Last: true})
 	}
-	return newDue(t, lastBars{}, 0, queueing{})
+	return newDue(t, lastBars{}, 0, queueing{}, allowanceDeal{})
 }
 
 // randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many left out.

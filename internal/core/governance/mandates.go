@@ -186,6 +186,8 @@ type LimitChange struct {
 	Venue         protocol.Venue
 	Member        protocol.Member
 	Before, After protocol.Limits
+	// CapBefore is the cap on the allowance that went with Before.
+	CapBefore uint32
 }
 
 // Mandates returns the mandates in force. The result changes with the state machine, so copy it to keep it.
@@ -247,5 +249,5 @@ func (c *StateMachine) takeMandate(m *protocol.Mandate) LimitChange {
 	}
 	c.mandates.set(venue, member, next)
 	c.mandates.changes++
-	return LimitChange{Venue: venue, Member: member, Before: last.Limits, After: next.Limits}
+	return LimitChange{Venue: venue, Member: member, Before: last.Limits, After: next.Limits, CapBefore: last.Allowance}
 }

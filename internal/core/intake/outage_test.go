@@ -66,7 +66,7 @@ func TestALightLeagueTakesLittleOfTheRoomOfMissedCycles(t *testing.T) {
 
 // afterAnOutage has a funded venue's business go on for 60 cycles, after six that were missed. Some of the mandate is open throughout.
 func afterAnOutage(t *testing.T, open, inACycle int) (queued, rejected int) {
-	w := mandated(t)
+	w := allowing(t)
 	w.Deposit("ada", protocol.CashName, 1_000_000)
 	w.Deposit("bob", "GILT", 1000)
 	for _, o := range queuedAtVenue(w, open) {

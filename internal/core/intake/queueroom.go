@@ -11,7 +11,7 @@ import (
 )
 
 // After an outage the council queues the venues' trades that are over their mandates, and it must never reject one for lack of room.
-// A shard cannot tell which those are. So from version 3, each venue trade that it saves holds a place in the queues, until
+// A shard cannot tell which those are. So in version 3, each venue trade that it saves holds a place in the queues, until
 // five authorities have signed how many that cycle, or a later one, left queued. A trade that finds no place is put off.
 
 // A QueueCount says what a cycle's commit left queued.
@@ -92,7 +92,7 @@ func (q *queueRoom) shift(in venueIntake, sign int64) {
 
 // holdQueuePlaces is called as the open cycle is about to be cut, with its rules.
 func (s *Shard) holdQueuePlaces(rules *protocol.Network) {
-	if rules.MeasuresOutages() && s.usage.bundled > 0 {
+	if rules.MeasuresOutages() && !rules.GrantsAllowances() && s.usage.bundled > 0 {
 		in := venueIntake{cycle: s.Open(), saved: slices.Clone(s.usage.byVenue[1 : len(rules.Venues)+1])}
 		s.queues.since = append(s.queues.since, in)
 		s.queues.shift(in, 1)
@@ -116,7 +116,7 @@ func (s *Shard) takeQueueCount(e machine.Entry) {
 func (s *Shard) queuePlacesLeft(venue protocol.Venue) int64 {
 	q := &s.queues
 	all := s.partOf(int64(q.count.All)) + q.held[0] + s.usage.bundled
-	if all == 0 || !s.net.MeasuresOutages() {
+	if all == 0 || !s.net.MeasuresOutages() || s.net.GrantsAllowances() {
 		return math.MaxInt64
 	}
 	places, own := queuePlaces(s.net, s.net.Shards), q.held[venue]+s.usage.byVenue[venue]

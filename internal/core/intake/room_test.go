@@ -138,7 +138,7 @@ func TestMembersAndVenuesShareWhatIsHandedOn(t *testing.T) {
 
 // The venue sends four trades in each cycle, under a mandate that has room for ten.
 func TestAVenuesQueueIsNotRejectedAfterAnOutageOfTheCouncil(t *testing.T) {
-	w := mandated(t)
+	w := allowing(t)
 	w.Deposit("ada", protocol.CashName, 1_000_000)
 	w.Deposit("bob", "GILT", 1000)
 	var all, queue []protocol.Obligation

@@ -118,3 +118,12 @@ func TestANewKeyEndsTheMandatesOfTheOld(t *testing.T) {
 	w.Give(next)
 	story.Want(t, "a trade under the new key's mandate", tried(w, "ada", "bob"), protocol.OK)
 }
+
+// allowing is mandated, with allowances for the first venue.
+func allowing(t *testing.T) *story.World {
+	w := mandated(t)
+	for _, member := range []string{"ada", "bob"} {
+		w.Give(w.Allowing(protocol.MaxAllowance, w.NextMandate(member, xams, 1000, 1000)))
+	}
+	return w
+}

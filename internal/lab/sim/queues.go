@@ -10,7 +10,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// This is the model of what waits for room under a mandate, from version 3. It works out which trades get room, and when.
+// This is the model of what waits for room under a mandate, in version 3. It works out which trades get room, and when.
 // For how long the others may wait it takes the council's word, which the audit's tests hold to the rules.
 
 // A lastCommit is the model of the block that committed the last cycle.
@@ -175,7 +175,7 @@ func (c *checker) lastDaysFirst(trades []*saved) []*saved {
 // notePatience is called for a cycle that has just been committed, before its outcomes are checked.
 func (c *checker) notePatience(number uint64) {
 	p, told := &c.patience, c.council.Cycle(number)
-	if told.Disturbed && len(c.mandatesAtCut[number]) > 0 {
+	if c.queues() && told.Disturbed && len(c.mandatesAtCut[number]) > 0 {
 		p.credit = max(p.credit, 2*c.lawOf(number).carry+2) + 2
 		*p = patience{last: number, credit: p.credit, cycles: max(p.cycles, p.credit)}
 	} else if p.credit > 0 {

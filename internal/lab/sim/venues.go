@@ -209,18 +209,24 @@ func (c *checker) judgeLimits(cycle uint64) {
 	shards := uint64(c.Net.Shards)
 	turn := func(o *saved) uint64 { return (uint64(c.Net.Shard(&o.Identity)) + shards - o.height%shards) % shards }
 	due := slices.DeleteFunc(slices.Clone(c.saved), func(o *saved) bool {
-		counts := o.first == cycle || c.Net.MeasuresOutages() && o.first > cycle && o.height <= c.lastCommit.height
+		counts := o.first == cycle || c.queues() && o.first > cycle && o.height <= c.lastCommit.height
 		return !counts || !o.FromVenue() || o.judged
 	})
 	slices.SortStableFunc(due, func(a, b *saved) int {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.height, b.height), cmp.Compare(turn(a), turn(b)))
 	})
-	if c.Net.MeasuresOutages() {
+	if c.queues() {
 		c.judgeWaits(due)
 		return
 	}
 	for _, o := range due {
 		o.judged = true
+		if c.Net.GrantsAllowances() { // No mandate here has one.
+			o.over = true
+			buyer, seller := c.passes(o, math.MaxUint64, [2]protocol.Limits{o.buyers, o.sellers})
+			o.over = buyer || seller
+			continue
+		}
 		buyerWas, sellerWas := c.passes(o, o.height, [2]protocol.Limits{o.buyers, o.sellers})
 		buyerIs, sellerIs := c.passes(o, math.MaxUint64, o.lowest)
 		o.over = buyerWas && buyerIs || sellerWas && sellerIs
@@ -229,6 +235,9 @@ func (c *checker) judgeLimits(cycle uint64) {
 		}
 	}
 }
+
+// queues reports whether what is over a mandate may wait for room, as it does in version 3.
+func (c *checker) queues() bool { return c.Net.MeasuresOutages() && !c.Net.GrantsAllowances() }
 
 // passes says which of an obligation's parties are over their limits, without the obligations that ended below a height.
 func (c *checker) passes(o *saved, height uint64, limits [2]protocol.Limits) (buyer, seller bool) {

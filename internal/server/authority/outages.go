@@ -148,11 +148,17 @@ func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, roun
 		return v.uptime.lost(intakeOnly, now, opened, cutoff) > 0 && v.uptime.served(intakeOnly, now, opened) < owed.Length(net)+fundingSlack &&
 			v.uptime.served(intakeOnly, now, cutoff)+v.earlier.cut.of(cycle) < min(longest, cmp.Or(v.node.FundingWait, longest))
 	}
+	// A revocation that the council's absence has held up must reach the log before the backlog is netted, since it ends the allowance.
+	forRevocations := func(cycle uint64) bool {
+		wait, cutoff := stakes.RevocationWait(net, cycle), net.Cutoff(cycle).Add(ahead)
+		return wait > 0 && v.uptime.lost(councilOnly, now, cutoff.Add(-wait), now.node) > 0 &&
+			v.uptime.served(councilOnly, now, cutoff)+v.earlier.cut.of(cycle) < min(wait, cmp.Or(v.node.FundingWait, wait))
+	}
 	// Once the next cycle is due too, this one is late, and uses up no try.
 	tries := v.absence.Took(stakes.FirstTry, uint64(net.CarryCycles))
 	forTries := due == closed+1 && tries != (council.Span{}) && waits(due, tries, tries.Length(net))
 	for cycle := seen + 1; cycle <= upTo; cycle++ {
-		if !forTries && !waits(cycle, council.Span{First: cycle, Last: cycle}, stakes.CutWait(net, cycle, due)) {
+		if !forTries && !forRevocations(cycle) && !waits(cycle, council.Span{First: cycle, Last: cycle}, stakes.CutWait(net, cycle, due)) {
 			continue
 		}
 		if cycle > v.heldUpTo {
@@ -164,7 +170,7 @@ func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, roun
 		}
 		if cycle != v.heldCut {
 			v.heldCut = cycle
-			v.node.Log.Info("a cut waits for the rows that an outage has held up, since it ends a last day or a last try", "cycle", cycle)
+			v.node.Log.Info("a cut waits for the rows that an outage has held up, since it ends a last day or a last try, or venues have allowances", "cycle", cycle)
 		}
 		return cycle - 1
 	}

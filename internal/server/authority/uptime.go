@@ -45,7 +45,8 @@ func (list *gaps) add(from, to time.Time) {
 type scope int
 
 const (
-	intakeOnly scope = iota // the council and every shard
+	councilOnly scope = iota
+	intakeOnly        // the council and every shard
 	wholeService
 )
 
@@ -90,21 +91,24 @@ func (u *uptime) hear(now moment, from protocol.NodeID, p replica.Pulse) {
 // advance notes whether the service is away now. It needs the lock.
 func (u *uptime) advance(now moment) {
 	away := !u.halted.IsZero()
-	from := [...]time.Time{intakeOnly: now.node, wholeService: cmp.Or(u.halted, now.node)}
+	from := [...]time.Time{councilOnly: now.node, intakeOnly: now.node, wholeService: cmp.Or(u.halted, now.node)}
 	need := func(s scope, said []moment, g protocol.Group) {
 		if since, lacking := lacksQuorum(now, said, g); lacking {
 			from[s] = earlier(from[s], since)
 			away = true
 		}
 	}
+	need(councilOnly, u.working[:protocol.Authorities], protocol.Council)
 	for shard := range u.serving {
 		need(intakeOnly, u.serving[shard][:], protocol.Council)
 	}
 	for _, g := range protocol.Ledgers {
 		need(wholeService, u.working[g.Node(0):][:g.Size()], g)
 	}
-	if from[intakeOnly].Before(now.node) {
-		u.gaps[intakeOnly].add(from[intakeOnly], now.node)
+	for _, s := range [...]scope{councilOnly, intakeOnly} {
+		if from[s].Before(now.node) {
+			u.gaps[s].add(from[s], now.node)
+		}
 	}
 	if away {
 		u.gaps[wholeService].add(earlier(from[intakeOnly], from[wholeService]), now.node)

@@ -81,7 +81,8 @@ func TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp(t *testing.T) {
 		"an earlier cut waits only for venues":          {dated, authorities, 99, 600 * s, 0, 0},
 		"briefly":                                       {quiet, authorities, 99, 600 * s, 10 * s, 0},
 		"unless a trade's last day is ending":           {pressed, authorities, 99, 600 * s, 60 * s, 0},
-		"and not if the day has cycles enough":          {pressed, authorities, 20, 30 * s, 0, 0},
+		"at other times it waits only for revocations":  {pressed, authorities, 20, 30 * s, 10 * s, 0},
+		"which a ledger does not hold up":               {pressed, ledger, 20, 600 * s, 0, 0},
 	} {
 		p := newPulsing()
 		p.now = protocol.Date(20300103).Midnight().Add(-100*time.Minute - s)

@@ -35,17 +35,18 @@ type councilAudit struct {
 	// checked. There can be two, since one block may commit a cycle and net the next.
 	cancelled map[uint64]map[intake.Ref]bool
 	// holders is the same for the obligations that were modified, and says who holds each after that.
-	holders   map[uint64]map[intake.Ref]protocol.Party
-	carried   []due
-	limits    *limitBook
-	dates     dateBook
-	tries     tryBook
-	outages   *outageBook
-	previous  protocol.Hash
-	committed []protocol.Hash            // the leaf of each commit, in order
-	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
-	staged    [len(protocol.Groups)]stagedParts
-	certified map[protocol.Hash]protocol.Verdict
+	holders    map[uint64]map[intake.Ref]protocol.Party
+	carried    []due
+	limits     *limitBook
+	dates      dateBook
+	tries      tryBook
+	outages    *outageBook
+	allowances allowanceBook
+	previous   protocol.Hash
+	committed  []protocol.Hash            // the leaf of each commit, in order
+	attempts   map[protocol.Hash]*attempt // of the cycle that is being settled
+	staged     [len(protocol.Groups)]stagedParts
+	certified  map[protocol.Hash]protocol.Verdict
 
 	commits, aborts, settled, rejected, legs uint64
 	bound                                    []BoundCycle
@@ -371,7 +372,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	c.dates.dealTurns(c.carried)
 	c.limits.begin(c.cycle)
 	told, judgedIn := c.Cycle(c.cycle), c.cycle
-	if c.dates.rules.MeasuresOutages() { // What waits for room is judged at the commit before.
+	if c.dates.rules.MeasuresOutages() && (!c.dates.rules.GrantsAllowances() || len(c.outages.hasQueue) > 0) { // What waits for room is judged at the commit before.
 		judgedIn = max(judgedIn, c.tries.lastCommit[1]+1)
 	}
 	if err := cmp.Or(
@@ -380,6 +381,8 @@ func (c *councilAudit) addUp(a *attempt) error {
 	); err != nil {
 		return err
 	}
+	c.allowances.begin(c.dates.rules, c.outages)
+	c.outages.rescheduled = false
 	c.findAwaited(exceptions)
 	var requeued uint64 // At most so many were tried on lent room, and failed.
 	outcome := func(d due) error {
@@ -391,9 +394,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		// Version 1 must count those that wait against its limits.
 		waits := status.State == outcome.Waiting && c.dates.day < d.timing.SettlementDate && c.dates.rules.TakesTurns()
 		if (waits || d.deferred && d.lastDay >= c.dates.nextDay) && !changed && !cancelled[d.ref] {
-			if d.venue != 0 {
-				c.limits.try(c.Network(), d.trade, false)
-			}
+			c.countForMandates(&d, status, false, false)
 			carried = append(carried, d)
 			return nil
 		}
@@ -423,9 +424,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		if d.queued && judgedIn > c.cycle {
 			requeued++
 		}
-		if d.venue != 0 && status.Reason != protocol.OverMandate && !cancelled[d.ref] && (!unjudged || !barred(status)) {
-			c.limits.try(c.Network(), d.trade, unjudged)
-		}
+		c.countForMandates(&d, status, unjudged, cancelled[d.ref])
 		switch {
 		case status.Reason == protocol.OverMandate && (d.venue == 0 || !unjudged):
 			return fmt.Errorf("%s is rejected as over a mandate, and is carried or from no venue", describeRef(d.ref))
@@ -456,7 +455,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	if err := cmp.Or(c.dates.close(), c.tries.close()); err != nil {
 		return err
 	}
-	if err := c.limits.close(c.Network(), c.cycle, judgedIn); err != nil {
+	if err := cmp.Or(c.allowances.close(c.outages, c.limits.ranges(c.Network(), judgedIn)), c.limits.close(c.Network(), c.cycle, judgedIn)); err != nil {
 		return err
 	}
 	if err := c.noteBudget(cost, min(max(overBudget, cost.Excluded), overBudget+requeued)); err != nil {
@@ -482,6 +481,17 @@ func (c *councilAudit) addUp(a *attempt) error {
 		return errors.New("the outcomes that members are told are not those of the committed proposal")
 	}
 	return nil
+}
+
+// countForMandates hands a venue's trade to the book of its cycle's version. It is new if that cycle has judged it.
+func (c *councilAudit) countForMandates(d *due, status outcome.Status, isNew, cancelled bool) {
+	switch {
+	case d.venue == 0:
+	case c.dates.rules.GrantsAllowances():
+		c.allowances.take(c.Network(), d, status, isNew, cancelled || barred(status))
+	case status.Reason != protocol.OverMandate && !cancelled && (!isNew || !barred(status)):
+		c.limits.try(c.Network(), d.trade, isNew)
+	}
 }
 
 // takeStatus returns how a cycle leaves the next obligation of a shard, and takes its exception off the lists if it has one.
@@ -525,6 +535,12 @@ func (c *councilAudit) checkOutages(d *due, status outcome.Status, behind bool) 
 		return c.limits.queue(c.Network(), d, status)
 	}
 	err := cmp.Or(c.outages.checkFunding(d, status), c.outages.checkKeptRoom(d, status, &c.dates))
+	if c.dates.rules.GrantsAllowances() && !d.queued {
+		if status.Queued() {
+			return errors.New("is queued, which nothing new is from version 4")
+		}
+		return err
+	}
 	d.dequeued = d.dequeued || d.venue != 0 && d.ref.Cycle == c.cycle && (c.outages.letsQueue(d) || c.cycle <= c.outages.inheritedUpTo)
 	if err != nil || d.venue == 0 || !d.queued && status.Reason != protocol.OverMandate {
 		return err

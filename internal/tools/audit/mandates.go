@@ -26,6 +26,7 @@ func (b mandateBook) take(e machine.Entry) (taken []protocol.Mandate) {
 		if m.Number == b[key].Number+1 {
 			if m.Skip {
 				m.Limits = b[key].Limits
+				m.Allowance = b[key].Allowance
 				m.Revoke = b[key].Revoke
 			}
 			b[key] = m
@@ -44,8 +45,8 @@ func (b mandateBook) covers(o *protocol.Obligation) bool {
 // A limitBook holds each cycle to the highest limits that a member had while the cycle was open.
 type limitBook struct {
 	mandates mandateBook
-	// opening has the limits as the cycle that is being settled opened, and changes has the mandates since.
-	opening map[mandateKey]protocol.Limits
+	// opening has the mandates as the cycle that is being settled opened, and changes has those since.
+	opening mandateBook
 	changes []bookedMandate
 	// tried has, by venue and member, the sums of the cycle's obligations that were not over a mandate.
 	tried [protocol.MaxVenues + 1][]triedSums
@@ -70,7 +71,7 @@ type triedSums struct {
 }
 
 func newLimitBook() *limitBook {
-	return &limitBook{mandates: mandateBook{}, opening: map[mandateKey]protocol.Limits{}}
+	return &limitBook{mandates: mandateBook{}, opening: mandateBook{}}
 }
 
 // take books the mandates of a block.
@@ -97,7 +98,7 @@ func (b *limitBook) begin(cycle uint64) {
 		}
 		low, changed := b.lowest[key]
 		if !changed {
-			low = b.opening[key]
+			low = b.opening[key].Limits
 		}
 		if m.began <= cycle {
 			b.lowest[key] = protocol.Limits{Cash: min(low.Cash, m.Cash), Face: min(low.Face, m.Face)}
@@ -138,7 +139,7 @@ func (b *limitBook) mayBeTooLarge(net *protocol.Network, t trade) bool {
 		if low, changed := b.lowest[key]; changed {
 			return low
 		}
-		return b.opening[key]
+		return b.opening[key].Limits
 	}
 	buyers, sellers := lowest(t.buyer), lowest(t.seller)
 	return uint64(t.cash) > min(buyers.Cash, sellers.Cash) || faceOf(net, t) > sellers.Face
@@ -177,7 +178,7 @@ func (b *limitBook) close(net *protocol.Network, cycle, judgedIn uint64) error {
 	}
 	for ; len(b.changes) > 0 && b.changes[0].ended <= cycle; b.changes = b.changes[1:] {
 		m := &b.changes[0]
-		b.opening[mandateKey{member: m.Member, venue: m.Venue}] = m.Limits
+		b.opening[mandateKey{member: m.Member, venue: m.Venue}] = m.Mandate
 	}
 	return nil
 }

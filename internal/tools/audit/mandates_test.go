@@ -68,7 +68,7 @@ func TestABundleThatItsVenueDidNotSignIsFound(t *testing.T) {
 }
 
 func TestAHistoryWithAQueueAfterAnOutagePasses(t *testing.T) {
-	w := withVenue(t)
+	w := withVenue(t, versionThree)
 	w.Block(protocol.Council, w.ClockVote(protocol.Cut, w.Council.Closed()+9))
 	w.Run()
 	var last protocol.Obligation
@@ -91,7 +91,7 @@ func TestAHistoryWithAQueueAfterAnOutagePasses(t *testing.T) {
 
 // A last try waits for funding, one queue outlasts its patience, and another ends with its member's key.
 func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
-	w := withVenue(t)
+	w := withVenue(t, versionThree)
 	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 51)
 	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 51) // is over, with no outage
 	w.Settle()
@@ -123,7 +123,7 @@ func TestAHistoryWithWaitsAfterAShortOutagePasses(t *testing.T) {
 
 // The last trade has room only long after the outage, and then has all its tries.
 func TestAHistoryWithAQueuedTradeThatProvesShortPasses(t *testing.T) {
-	w := withVenue(t)
+	w := withVenue(t, versionThree)
 	w.Settle()
 	w.Away(w.Council.Closed() + 1)
 	for range 4 {
@@ -141,7 +141,7 @@ func TestAHistoryWithAQueuedTradeThatProvesShortPasses(t *testing.T) {
 
 // Each day's trade leaves the end of a flood no room. A sale waits for a purchase that is queued.
 func TestAHistoryWithAQueueThatStandsByPasses(t *testing.T) {
-	w := withVenue(t, func(g *protocol.Genesis) { g.CycleMS, g.CarryCycles = (24 * time.Hour).Milliseconds(), 0 })
+	w := withVenue(t, versionThree, func(g *protocol.Genesis) { g.CycleMS, g.CarryCycles = (24 * time.Hour).Milliseconds(), 0 })
 	w.Deposit("cyd", protocol.CashName, 1)
 	w.Deposit("ada", protocol.CashName, 2000)
 	w.Away(1)
@@ -167,7 +167,7 @@ func TestAHistoryWithAQueueThatStandsByPasses(t *testing.T) {
 
 // The limit is 100. The waiter gets no room, for the sake of a trade whose cycle is never cut.
 func TestAHistoryThatEndsJustBehindABacklogPasses(t *testing.T) {
-	w := withVenue(t)
+	w := withVenue(t, versionThree)
 	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 10)
 	w.Cut()
 	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 100)

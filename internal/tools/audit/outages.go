@@ -36,6 +36,8 @@ type outageBook struct {
 	revokedIn, revoking map[mandateKey]uint64
 	// netBefore and net are the configuration versions in which that block began and ended.
 	netBefore, net *protocol.Network
+	// rescheduled says that the schedule has changed since the last commit.
+	rescheduled bool
 
 	cycle, carry uint64
 	disturbed    bool
@@ -87,6 +89,7 @@ func (b *outageBook) take(entries []machine.Entry, open, unsettled uint64, net *
 	}
 	// Authorities vote under a new schedule only in later blocks than the one that made it.
 	if net.Reschedules(b.netBefore) {
+		b.rescheduled = true
 		b.after.last = net.Rescheduled(b.after.last, b.netBefore)
 		for cycle, until := range b.takenUntil {
 			b.takenUntil[cycle] = net.Rescheduled(until, b.netBefore)

@@ -83,6 +83,21 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"are over every mandate that it had": {
 			{"../../core/council/exposure.go", "buyerOver := !bought.within(buyer.limits.Cash)", "buyerOver := false"},
 		},
+		"are over every mandate that it had in the cycle, with its allowance": {
+			{"../../core/council/allowance/allowance.go", "b.drawn = drawn", ""},
+		},
+		"are over every mandate that it had in the cycle, with its": {
+			{"../../core/council/allowance/allowance.go", "if b.credit <= 1 {", "if false {"},
+		},
+		"include one that is by itself over every mandate": {
+			{"../../core/council/allowance/allowance.go", "!within(n.Amounts, n.Mandate.Limits) || ", ""},
+		},
+		"draw on the allowance of a mandate that has ended": {
+			{"../../core/council/allowances.go", "return CauseMandate", "return NoCause"},
+		},
+		"though its parties' limits and allowances cover it": {
+			{"../../core/council/allowances.go", "c.away.Counts(c.settled+1)", "0"},
+		},
 		"is matched from a side that was withdrawn or matched before": {
 			{"../../core/intake/matching.go", "s.end(trail.waiting, row, protocol.Answer{Reason: protocol.SideWithdrawn})", ""},
 		},
@@ -144,7 +159,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithABacklogThatShrinksSlowlyPasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithABacklogThatShrinksSlowlyPasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithAllowancesPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -21,6 +21,21 @@ type flood struct {
 
 const floodLimit = 40
 
+func newFlood(t *testing.T, seed uint64, edit func(*protocol.Genesis)) *flood {
+	f := &flood{random: rand.New(rand.NewPCG(seed, 0)), World: story.New(t, cast.WithVenues, edit, func(g *protocol.Genesis) {
+		g.Shards = 2
+		g.CycleMS = (2 * time.Hour).Milliseconds()
+	})}
+	f.Deposit("ada", "CASH", 10_000)
+	f.Deposit("bob", "GILT", 1000)
+	f.Give(f.NextMandate("ada", "XAMS", floodLimit, 0), f.NextMandate("bob", "XAMS", protocol.NoLimit, protocol.NoLimit))
+	f.DraftEveryBook()
+	f.send()
+	f.send()
+	f.Block(protocol.Council, f.ClockVote(protocol.Cut, 3))
+	return f
+}
+
 func (f *flood) send() {
 	for range 6 {
 		o := f.NewVenueTrade("XAMS", "ada", "bob", []string{"GILT", "GILT", "GILT", "BUND"}[f.random.IntN(4)], 1, 1+f.random.Uint64N(20))
@@ -66,17 +81,7 @@ func TestNoQueuePassesItsMandateWhateverElseHappens(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			f := flood{random: rand.New(rand.NewPCG(seed, 0)), World: story.New(t, cast.WithVenues, func(g *protocol.Genesis) {
-				g.Shards = 2
-				g.CycleMS = (2 * time.Hour).Milliseconds()
-			})}
-			f.Deposit("ada", "CASH", 10_000)
-			f.Deposit("bob", "GILT", 1000)
-			f.Give(f.NextMandate("ada", "XAMS", floodLimit, 0), f.NextMandate("bob", "XAMS", protocol.NoLimit, protocol.NoLimit))
-			f.DraftEveryBook()
-			f.send()
-			f.send()
-			f.Block(protocol.Council, f.ClockVote(protocol.Cut, 3))
+			f := newFlood(t, seed, versionThree)
 			for range 50 {
 				f.step()
 			}

@@ -211,7 +211,7 @@ func perform(t *testing.T, version int, p plot, o plannedOutage) *performance {
 		w.Deposit(member, protocol.CashName, 1_000_000)
 		w.Deposit(member, "GILT", 1000)
 		w.limits[member] = map[bool]uint64{true: protocol.NoLimit, false: 100}[member == "bob"]
-		w.Give(w.NextMandate(member, "XAMS", w.limits[member], protocol.NoLimit))
+		w.give(member, w.limits[member])
 	}
 	for ; w.tick <= max(plotTicks, o.to) || len(w.ended) < len(w.sent); w.tick++ {
 		if w.tick > 20*ticksInDay {
@@ -352,15 +352,31 @@ func (w *performance) change(c plannedChange) {
 		w.Give(w.Mandate(m))
 		w.noteEnd(c.member)
 	default:
-		w.Give(w.NextMandate(c.member, "XAMS", c.limit, protocol.NoLimit))
+		w.give(c.member, c.limit)
 		w.limits[c.member] = max(w.limits[c.member], c.limit)
 	}
+}
+
+func (w *performance) give(member string, limit uint64) {
+	m := w.NextMandate(member, "XAMS", limit, protocol.NoLimit)
+	if w.Net.GrantsAllowances() {
+		m = w.Allowing(protocol.MaxAllowance, m)
+	}
+	w.Give(m)
+}
+
+// mostLimits returns how many times its limit a member can have open. An outage may begin and end inside a cycle, and hold one cut.
+func (w *performance) mostLimits() uint64 {
+	if !w.Net.GrantsAllowances() || w.outage.to == 0 {
+		return 1
+	}
+	return uint64(1 + (w.outage.to-w.outage.from)/ticksInCycle + 3)
 }
 
 func (w *performance) noteNewKey() {
 	if dee, _ := w.Net.Member("dee"); !w.rekeyed && w.Council.Network().KeyReplaced(dee, 0) {
 		w.rekeyed = true
-		w.allowance["dee"] = int64(w.limits["dee"])
+		w.allowance["dee"] = int64(w.limits["dee"] * w.mostLimits())
 		w.noteEnd("dee")
 	}
 }
@@ -403,7 +419,7 @@ func (w *performance) watch() {
 			if _, ended := w.allowance[member]; ended && s.State == outcome.Settled {
 				w.allowance[member] -= int64(o.Cash)
 			}
-			if used[use{member, s.Cycle}] > w.limits[member] || w.allowance[member] < 0 {
+			if used[use{member, s.Cycle}] > w.limits[member]*w.mostLimits() && w.limits[member] != protocol.NoLimit || w.allowance[member] < 0 {
 				w.faults = append(w.faults, fmt.Sprintf("beyond a mandate: trade %d of %s in cycle %d", i, member, s.Cycle))
 			}
 		}
@@ -429,7 +445,17 @@ func playTwice(t *testing.T, version int, seed uint64, change twist) (*performan
 	p := drawPlot(r)
 	o := drawOutage(r, seed)
 	change(r, &p, &o)
-	calm, rough := perform(t, version, p, plannedOutage{}), perform(t, version, p, o)
+	calm := perform(t, version, p, plannedOutage{})
+	if calm.Net.GrantsAllowances() { // What would have been over anyway uses up an allowance, so the venue keeps to the mandates.
+		p.trades = nil
+		for i, planned := range calm.trades {
+			if sent, saved := calm.sent[i]; saved && calm.Status(sent).Reason != protocol.OverMandate {
+				p.trades = append(p.trades, planned)
+			}
+		}
+		calm = perform(t, version, p, plannedOutage{})
+	}
+	rough := perform(t, version, p, o)
 	faults := slices.Concat(calm.faults, rough.faults)
 	for i, o := range calm.sent {
 		first, _ := calm.Shards[calm.Net.Shard(&o.Identity)].Find(&o.Identity)
@@ -449,13 +475,17 @@ func playTwice(t *testing.T, version int, seed uint64, change twist) (*performan
 }
 
 // Each story is played with and without a random outage. It has short trades, last days, turns, queues, new keys and changed limits.
-func TestAnOutageCostsNoTradeAndPassesNoMandate(t *testing.T) {
+func TestAnOutageCostsNoTradeAndPassesNoMandate(t *testing.T) { playAllTwice(t, 3) }
+
+func TestAnOutageCostsNoTradeAndPassesNoAllowance(t *testing.T) { playAllTwice(t, protocol.Version) }
+
+func playAllTwice(t *testing.T, version int) {
 	for name, change := range twists {
 		for seed := range map[bool]uint64{true: *twiceSeeds, false: *twiceSeeds / 2}[name == "plain"] {
 			seed += *twiceFrom
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
-				w, faults := playTwice(t, protocol.Version, seed, change)
+				w, faults := playTwice(t, version, seed, change)
 				if len(faults) > 0 {
 					t.Fatalf("with %+v and %d carries:\n%s", w.outage, w.carry, strings.Join(faults, "\n"))
 				}
@@ -468,14 +498,14 @@ func TestAnOutageCostsNoTradeAndPassesNoMandate(t *testing.T) {
 }
 
 func TestATradeThatAQueueLetsInCostsNoLaterOne(t *testing.T) {
-	if _, faults := playTwice(t, protocol.Version, 1009, twists["plain"]); len(faults) > 0 {
+	if _, faults := playTwice(t, 3, 1009, twists["plain"]); len(faults) > 0 {
 		t.Error(faults)
 	}
 }
 
 func TestATradeThatIsSavedWhileACutIsHeldKeepsItsTime(t *testing.T) {
 	for _, seed := range []uint64{56, 2150} {
-		if _, faults := playTwice(t, protocol.Version, seed, twists["the end of a last day"]); len(faults) > 0 {
+		if _, faults := playTwice(t, 3, seed, twists["the end of a last day"]); len(faults) > 0 {
 			t.Error(faults)
 		}
 	}

@@ -15,6 +15,12 @@ func (w *World) NextMandate(member, venue string, cash, face uint64) protocol.Ma
 	return w.Mandate(protocol.Mandate{Member: member, Venue: venue, Number: number, Limits: protocol.Limits{Cash: cash, Face: face}})
 }
 
+// Allowing returns a mandate with a cap on its allowance, signed again.
+func (w *World) Allowing(allowance uint32, m protocol.Mandate) protocol.Mandate {
+	m.Allowance = allowance
+	return w.Mandate(m)
+}
+
 // Give has the council's log order some mandates.
 func (w *World) Give(mandates ...protocol.Mandate) {
 	w.t.Helper()
