@@ -23,7 +23,12 @@ func flag01(set bool) int {
 }
 
 func (n *network) mandateDigest(m *pb.Mandate) hash {
-	return n.digest("mandate", enc{}.text(m.Member).text(m.Venue).uint(m.Number).byte(flag01(m.Revoke)).uint(m.CashLimit).uint(m.FaceLimit))
+	extended := m.Allowance != 0 || m.DecidedAtMs != 0
+	terms := enc{}.text(m.Member).text(m.Venue).uint(m.Number).byte(flag01(m.Revoke) + 4*flag01(extended)).uint(m.CashLimit).uint(m.FaceLimit)
+	if extended {
+		terms = terms.uint(uint64(m.Allowance)).uint(m.DecidedAtMs)
+	}
+	return n.digest("mandate", terms)
 }
 
 func (ed *configVersion) checkVenue(name string) string {
@@ -34,8 +39,8 @@ func (n *network) checkMandate(ed *configVersion, m *pb.Mandate) string {
 	isLimit := func(limit uint64) bool { return limit <= maxAmount || limit == noLimit }
 	return cmp.Or(
 		ed.checkMember(m.Member), ed.checkVenue(m.Venue),
-		unless(m.Number != 0 && (!m.Revoke || m.CashLimit == 0 && m.FaceLimit == 0), "MALFORMED"),
-		unless(isLimit(m.CashLimit) && isLimit(m.FaceLimit), "BAD_AMOUNT"),
+		unless(m.Number != 0 && (!m.Revoke || m.CashLimit == 0 && m.FaceLimit == 0 && m.Allowance == 0), "MALFORMED"),
+		unless(isLimit(m.CashLimit) && isLimit(m.FaceLimit) && m.Allowance <= maxAllowance, "BAD_AMOUNT"),
 		n.checkSigned(ed, m.Member, council, n.mandateDigest(m), m.Signature))
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,8 +31,11 @@ const (
 
 func atDusk(seed uint64) bool { return seed >= firstDuskSeed && (seed-firstDuskSeed)%8 == 0 }
 
-func duskGenesis() protocol.Genesis {
+func duskGenesis(seed uint64) protocol.Genesis {
 	g := clerksGenesis()
+	if duskKind(seed) == duskOfQueues {
+		g.Version = 3
+	}
 	g.CycleMS, g.DeadlineMS, g.Shards = duskCycle.Milliseconds(), duskCycle.Milliseconds()/2, 1
 	g.BookTotal = duskBook
 	g.Weights = map[string]int64{trader: 4, matcher: 2}
@@ -46,6 +50,8 @@ type evening struct {
 	outage spell
 	// struck is the cycle in which the outage begins.
 	struck uint64
+	// councilAway says that it takes the quorum from the council.
+	councilAway bool
 	// revived is closed when every node is back.
 	revived chan struct{}
 }
@@ -65,12 +71,22 @@ func (r *run) playDusk(outer context.Context) error {
 	v := &evening{run: r, struck: lastOfDay - pick(dice, []uint64{0, 0, 0, 1, 1, 2}), revived: make(chan struct{})}
 	v.outage.from = r.net.cutoff(v.struck-1) + upTo(dice, duskCycle).Microseconds()
 	v.outage.to = v.outage.from + 1.2*second + upTo(dice, pick(dice, []time.Duration{time.Second, duskCycle, 3 * duskCycle})).Microseconds()
+	actors := []func(){v.crowd, v.fundLastTry, v.fundLastDay, v.release, func() { v.useAllowance(lastOfDay) }}
+	var night time.Duration
+	switch duskKind(r.seed) {
+	case duskOfQueues:
+		actors[len(actors)-1] = v.tradeAtTheLimit
+	case duskOfNight:
+		night = nightCycles * duskCycle
+		v.outage.to = v.outage.from + night.Microseconds()
+		actors = []func(){func() { v.useAllowance(v.struck + nightCycles + 2) }}
+	}
 	var failed error
-	err := r.await("the evening's business", func(ctx context.Context) {
+	err := r.awaitBeyond(night, "the evening's business", func(ctx context.Context) {
 		defer context.AfterFunc(ctx, abandon)()
 		race(func() { r.deposit(ctx, bank, securities[0], 1e15) }, func() { r.deposit(ctx, granter, cash, 1e15) }, func() { r.deposit(ctx, canceller, cash, 1e15) },
 			func() { r.give(r.nextMandate(bank, oldVenue, noLimit, noLimit)) }, func() { r.give(r.nextMandate(granter, oldVenue, duskLimit, noLimit)) })
-		race(func() { failed = v.strike() }, v.crowd, v.fundLastTry, v.fundLastDay, v.release, v.tradeAtTheLimit)
+		race(append(actors, func() { failed = v.strike() })...)
 	})
 	last := r.known().open(now())
 	if err == nil && failed == nil {
@@ -110,6 +126,7 @@ func (v *evening) strike() error {
 		faults = append(faults, slices.Repeat([]fault{{"every worker killed", (*episode).killWorkers}}, 2)...)
 	}
 	f := pick(e.dice, faults)
+	v.councilAway = strings.HasPrefix(f.name, "everything") || strings.HasPrefix(f.name, "a quorum") && group[0] == groups[council][0]
 	v.at(v.outage.from)
 	fmt.Fprintf(v.log, "%s, of %v, from %s before the day's last cut-off, for %s\n", f.name, ids(nodes), until(v.net.cutoff(lastOfDay)), until(v.outage.to))
 	v.record.add(entry{Kind: noteEpisode, Text: f.name})

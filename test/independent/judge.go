@@ -117,6 +117,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.fundingSums()
 		j.exceptionFeeds()
 		j.mandateLimits()
+		j.allowances()
 		j.queues()
 		j.waitsForRoom()
 		j.aborts()

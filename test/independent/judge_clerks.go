@@ -57,7 +57,11 @@ func (j *judge) judgeClerks() {
 	}
 	if j.net.BookTotal != 0 {
 		j.turns()
-		j.fullMandate(j.venuesTrades())
+		if j.hasAllowances(1) {
+			j.fullAllowance(j.venuesTrades())
+		} else {
+			j.fullMandate(j.venuesTrades())
+		}
 	}
 	fates, listed := j.finalFeeds()
 	for _, b := range beliefs {

@@ -21,6 +21,8 @@ type cycleFacts struct {
 	version  [3]uint64 // at which each ledger applied the commit
 	verdicts [3][]uint64
 	credit   credit
+	// earned bounds how many limits the allowances have.
+	earned credit
 
 	excluded []*pb.Obligation
 	// settled and leftOut are the obligations that the last attempt tried.
@@ -233,7 +235,7 @@ func (j *judge) netting() {
 					c.cover[d.account] += min(d.amount, maxAmount-c.cover[d.account])
 				}
 				// A bar, or the end of a mandate, may have come between two attempts.
-				if !untried || (isBar(t.final.Refusal.Reason) || over(t) && j.mayHaveWaited(t)) && len(c.Attempts) > 1 {
+				if !untried || (isBar(t.final.Refusal.Reason) || over(t) && (j.mayHaveWaited(t) || j.mayHaveDrawn(t))) && len(c.Attempts) > 1 {
 					c.gross[d.account] += min(d.amount, maxAmount-c.gross[d.account])
 				}
 			}

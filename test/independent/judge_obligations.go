@@ -329,6 +329,7 @@ func (j *judge) statuses() bool {
 	}
 
 	j.reckonCredit()
+	j.reckonEarnings()
 	j.findAwaiting()
 	complete := true
 	for id, t := range j.obligations() {

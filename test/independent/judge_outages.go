@@ -199,7 +199,7 @@ func (j *judge) aborts() {
 		}
 		stopped, oldest, anyVenue := 0, number, false
 		for id, t := range j.obligations() {
-			if id.venue != "" && t.final.Cycle == number && struck(t.final) && j.mayHaveWaited(t) && j.mayHaveEnded(t, j.earliestCut(number), number) {
+			if id.venue != "" && t.final.Cycle == number && struck(t.final) && (j.mayHaveWaited(t) || j.mayHaveDrawn(t)) && j.mayHaveEnded(t, j.earliestCut(number), number) {
 				stopped++
 			}
 			if t.final.Cycle >= number && !isDated(t.saved) {
@@ -208,7 +208,7 @@ func (j *judge) aborts() {
 			anyVenue = anyVenue || id.venue != "" && t.first <= number && number <= t.final.Cycle
 		}
 		if causes["mandate"] > 0 && j.simulated() {
-			j.hold(threeAttempts, "each abort for a mandate stops a trade that waited, and whose mandate ended after the cut", causes["mandate"] <= stopped, "cycle", number, causes, "for", stopped)
+			j.hold(threeAttempts, "each abort for a mandate stops a trade that waited or drew on an allowance, and whose mandate ended after the cut", causes["mandate"] <= stopped, "cycle", number, causes, "for", stopped)
 		}
 		if causes["outage"] > 0 {
 			// A cycle waits for funding once, and turns out to be disturbed once. If it becomes late meanwhile, it may have to begin that wait again.

@@ -1,6 +1,6 @@
 package main
 
-// This file judges the venues' trades that wait for room under their mandates, from version 3. No run has an outage that version 2 would notice.
+// This file judges the venues' trades that wait for room under their mandates, in version 3. No run has an outage that version 2 would notice.
 
 import (
 	"cmp"
@@ -48,7 +48,7 @@ func (t *trade) opens() uint64 { return t.first + uint64(len(t.queued)) }
 
 // mayHaveWaited reports whether a trade can have been judged at a commit, and not at its own place in the log.
 func (j *judge) mayHaveWaited(t *trade) bool {
-	return len(t.queued) > 0 || j.net.protocolVersion(t.first) >= 3 && reachedBy(j.committed, t.firstSent) < t.first-1
+	return len(t.queued) > 0 || j.net.protocolVersion(t.first) == 3 && reachedBy(j.committed, t.firstSent) < t.first-1
 }
 
 // grantsAfterWaiting returns the mandates that can have been in force at that commit. A revocation ends the wait, whatever follows it.

@@ -319,13 +319,15 @@ func (j *judge) mandateLimits() {
 				default:
 					j.roomLeft[party] = append(j.roomLeft[party], exposure{cash: g.CashLimit - most.cash, face: g.FaceLimit - min(g.FaceLimit, most.face)})
 				}
-				if within(t) {
+				if within(t) && !j.hasAllowances(t.first) {
 					highest[t.opens()] = exposure{cash: max(highest[t.opens()].cash, g.CashLimit), face: max(highest[t.opens()].face, g.FaceLimit*min(1, own.face))}
 					j.saw(limitsHold, "a trade that met a limit exactly", len(grants) == 1 && (least.cash == g.CashLimit || own.face > 0 && least.face == g.FaceLimit))
 				}
 			}
 			if within(t) {
-				j.hold(limitsHold, "a trade that is tried left its parties within their limits, with all that was open before it", fits, id, t.saved, t.final, "had at least", least)
+				if !j.hasAllowances(t.first) {
+					j.hold(limitsHold, "a trade that is tried left its parties within their limits, with all that was open before it", fits, id, t.saved, t.final, "had at least", least)
+				}
 				ended := j.net.cutoff(t.final.Cycle)
 				j.saw(judgedOnce, "a trade settled after its mandate was revoked", t.final.State == pb.Status_STATE_SETTLED &&
 					slices.ContainsFunc(j.grants[id], func(g *grant) bool { return g.Revoke && g.firstSent > t.acknowledged && g.answered < ended }))
@@ -354,8 +356,8 @@ func (j *judge) mandateLimits() {
 // inDoubt reports whether a trade can have been over a member's mandate for all that could be known after a commit. From version 2,
 // one that is over may yet get the room of an earlier cycle, and so may take room from those that follow it.
 func (j *judge) inDoubt(member string, t *trade, committed uint64, trades map[feed][]*trade) bool {
-	if j.mayHaveWaited(t) && j.overWhenSaved[partyTo{member: member, trade: t}] {
-		return true // Its room may only be lent.
+	if (j.mayHaveWaited(t) || j.mayHaveDrawn(t)) && j.overWhenSaved[partyTo{member: member, trade: t}] {
+		return true // Its room may only be lent, or it may have needed an allowance.
 	}
 	if t.first-1 <= committed || j.net.protocolVersion(t.first) == 1 {
 		return false
@@ -367,7 +369,7 @@ func (j *judge) inDoubt(member string, t *trade, committed uint64, trades map[fe
 	var undecided exposure
 	for shard := range uint64(j.net.Shards) {
 		for _, other := range trades[feed{member: member, shard: shard}] {
-			if other.saved.Venue == t.saved.Venue && over(other) && other.first-1 > committed && !j.before(member, t, other) {
+			if other.saved.Venue == t.saved.Venue && over(other) && (other.first-1 > committed || other.first > committed && j.hasAllowances(other.first)) && !j.before(member, t, other) {
 				undecided = undecided.plus(j.exposureOf(member, other))
 			}
 		}
@@ -455,7 +457,8 @@ func (j *judge) mandateLists() {
 					highest = exposure{cash: max(highest.cash, g.CashLimit), face: max(highest.face, g.FaceLimit)}
 				}
 			}
-			j.hold(mandatesRead, "no revocation is live, and no open amount is above every limit", !(s.Live && m.Revoke) && s.OpenCash <= highest.cash && s.OpenFace <= highest.face, x.entry, s)
+			times := j.mostOpen(given)
+			j.hold(mandatesRead, "no revocation is live, and no open amount is above every limit with its allowance", !(s.Live && m.Revoke) && (s.OpenCash+times-1)/times <= highest.cash && (s.OpenFace+times-1)/times <= highest.face, x.entry, s)
 			j.saw(mandatesRead, "an open amount", s.OpenCash > 0)
 			if j.atRest(x.entry) {
 				j.hold(mandatesRead, "in the end a listed mandate is the last, is live only under its member's key, and has nothing open",

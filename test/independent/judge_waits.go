@@ -61,7 +61,7 @@ func (j *judge) mayHaveLostALoan(t *trade) bool {
 // waitsForRoom checks that no trade is rejected while it has a right to wait, and that none outlasts its mandate in a queue.
 func (j *judge) waitsForRoom() {
 	for id, t := range j.obligations() {
-		if id.venue == "" || j.net.protocolVersion(t.first) < 3 {
+		if id.venue == "" || j.net.protocolVersion(t.first) != 3 {
 			continue
 		}
 		if number := t.final.Cycle; over(t) && (len(t.queued) > 0 || j.cycles[number].credit.least > 0) {

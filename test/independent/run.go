@@ -161,7 +161,7 @@ func play(ctx context.Context, s settings) (err error) {
 		if s.world == nil {
 			return errors.New("only -simulate plays dusk")
 		}
-		g, perform = duskGenesis(), r.playDusk
+		g, perform = duskGenesis(s.seed), r.playDusk
 	case clerical:
 		g, perform = clerksGenesis(), r.playClerks
 	case days:
@@ -454,7 +454,12 @@ func ignoreStall(err error) error {
 
 // await runs something that must come to an end, and records a stall if it does not.
 func (r *run) await(what string, f func(context.Context)) error {
-	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	return r.awaitBeyond(0, what, f)
+}
+
+// awaitBeyond is await for something that is meant to take so long.
+func (r *run) awaitBeyond(length time.Duration, what string, f func(context.Context)) error {
+	ctx, cancel := context.WithTimeout(r.ctx, length+timeout)
 	defer cancel()
 	if f(ctx); ctx.Err() == nil {
 		return nil

@@ -47,7 +47,11 @@ func (r *run) nextMandate(member, venue string, cashLimit, faceLimit uint64) *pb
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	number := uint64(len(r.mandates[mandateID{member: member, venue: venue}])) + 1
-	return r.signMandate(&pb.Mandate{Member: member, Venue: venue, Number: number, Revoke: cashLimit == 0, CashLimit: cashLimit, FaceLimit: faceLimit})
+	m := &pb.Mandate{Member: member, Venue: venue, Number: number, Revoke: cashLimit == 0, CashLimit: cashLimit, FaceLimit: faceLimit}
+	if r.net.Version >= 4 && !m.Revoke && number%5 != 4 { // The others are as an earlier release signs them.
+		m.Allowance, m.DecidedAtMs = [...]uint32{1, maxAllowance, 2, maxAllowance}[number%5], uint64(now()/1000)
+	}
+	return r.signMandate(m)
 }
 
 // give races mandates with one number, until one is in force. An authority that lags may find that number too high.

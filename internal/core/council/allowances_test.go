@@ -167,7 +167,7 @@ func TestASnapshotKeepsTheAllowancesOfAnAttempt(t *testing.T) {
 }
 
 func TestATradeOnTheAllowanceIsLikeAnyOther(t *testing.T) {
-	w := withAllowance(t, protocol.MaxAllowance, carry(1))
+	w := withAllowance(t, protocol.MaxAllowance, carry(3))
 	w.Away(3)
 	trades := slices.Concat(sendNow(w, 1), sendQueue(w, 1, protocol.Timing{SettlementDate: tomorrow}))
 	cancelled := sendNow(w, 1)[0]

@@ -18,7 +18,7 @@ func (c *Council) govern(height uint64, e machine.Entry) {
 	amendments := c.governance.Apply(height, e)
 	if c.governance.Closed() > c.closed {
 		c.reservations.RenewQuotas()
-		c.away.cut(Span{First: c.closed + 1, Last: c.governance.Closed()}, c.unfinished())
+		c.away.cut(Span{First: c.closed + 1, Last: c.governance.Closed()}, c.unfinished(), c.net)
 		c.secret = protocol.SecretOf(e.Attestation)
 		if c.net.KeepsQueues() && !c.net.KeepsOutages() && c.governance.Mandates().Changes() > 0 {
 			c.mandates.outages.cut(c.closed+1, c.governance.Closed(), c.net.CycleMS)

@@ -27,7 +27,7 @@ type Absence struct {
 	counted uint64
 }
 
-// An overdueCuts is some cycles that took rows until the time of a later one than the next.
+// An overdueCuts is some cycles that took rows until the time of a later one.
 type overdueCuts struct {
 	Span
 	until uint64
@@ -37,12 +37,17 @@ type overdueCuts struct {
 const maxOverdue = 32
 
 // cut takes the cuts of some cycles. Those before the first that has open obligations no longer matter.
-func (a *Absence) cut(cycles Span, unfinished uint64) {
-	if a.last <= cycles.First+1 {
+// Where allowances go by it, a cut that has waited only into the next cycle is noted too.
+func (a *Absence) cut(cycles Span, unfinished uint64, net *latestConfig) {
+	least := uint64(2)
+	if net.KeepsAllowances() {
+		least = 1
+	}
+	if a.last < cycles.First+least {
 		return
 	}
 	list := slices.DeleteFunc(slices.Clone(a.overdue), func(o overdueCuts) bool { return o.Last < unfinished })
-	cycles.Last = min(cycles.Last, a.last-2)
+	cycles.Last = min(cycles.Last, a.last-least)
 	if last := len(list) - 1; last >= 0 && list[last].until == a.last {
 		cycles.First = list[last].First
 		list = list[:last]

@@ -215,6 +215,9 @@ func TestTenHoursOfOutageCostNoFundedTrade(t *testing.T) {
 			for m.Council.Closed() < tenHours {
 				m.Block(protocol.Council, m.ClockVote(protocol.Cut, min(m.Council.Closed()+32, tenHours)))
 			}
+			for range 2 * tenHours { // Run allows for fewer attempts.
+				m.Exchange()
+			}
 			for range 3 {
 				m.trade()
 				m.send(0)
