@@ -22,8 +22,11 @@ type MandateStatus struct {
 	// Skipped counts the numbers that have been skipped since it was given. Number is the last of those.
 	Skipped uint64
 	// Open has the sums that the limits bound, over the obligations that have no outcome yet.
-	// They may be above limits that have since been lowered.
+	// They may be above limits that have since been lowered, or that an allowance has added to.
 	Open protocol.Limits
+	// Undecided has the same sums over the trades that are over either party's limits for now, and whose first cycle has no commit.
+	// They may yet be accepted, by an allowance or by the room that an earlier cycle gives back.
+	Undecided protocol.Limits
 	// Incomplete says that Open may be too low, because fewer than three authorities with a whole count gave that figure or less.
 	// A count is not whole if the authority's council is far behind its shards.
 	Incomplete bool
@@ -459,8 +462,8 @@ const lastFiguresPatience = time.Second
 // Those are complete only if three authorities have counted everything and found no more, since two of them may have lied.
 func withMiddleFigures(agreed []MandateStatus, said []mandatePage) []MandateStatus {
 	type figures struct {
-		cash, face []uint64
-		complete   []protocol.Limits
+		cash, face, undecidedCash, undecidedFace []uint64
+		complete                                 []protocol.Limits
 	}
 	byPair := map[[2]string]*figures{}
 	for _, m := range agreed {
@@ -476,6 +479,8 @@ func withMiddleFigures(agreed []MandateStatus, said []mandatePage) []MandateStat
 			counted[f] = true
 			f.cash = append(f.cash, m.Open.Cash)
 			f.face = append(f.face, m.Open.Face)
+			f.undecidedCash = append(f.undecidedCash, m.Undecided.Cash)
+			f.undecidedFace = append(f.undecidedFace, m.Undecided.Face)
 			if !m.Incomplete {
 				f.complete = append(f.complete, m.Open)
 			}
@@ -486,6 +491,7 @@ func withMiddleFigures(agreed []MandateStatus, said []mandatePage) []MandateStat
 		m := &mandates[i]
 		f := byPair[[2]string{m.Member, m.Venue}]
 		m.Open = protocol.Limits{Cash: thirdHighest(f.cash), Face: thirdHighest(f.face)}
+		m.Undecided = protocol.Limits{Cash: thirdHighest(f.undecidedCash), Face: thirdHighest(f.undecidedFace)}
 		cash, face := 0, 0
 		for _, open := range f.complete {
 			if open.Cash <= m.Open.Cash {
@@ -526,6 +532,7 @@ func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery)
 		page.mandates = append(page.mandates, MandateStatus{
 			Mandate: api.ToMandate(m.GetMandate()), Live: m.GetLive(), Skipped: m.GetSkipped(),
 			Open: protocol.Limits{Cash: m.GetOpenCash(), Face: m.GetOpenFace()}, Incomplete: response.Incomplete,
+			Undecided: protocol.Limits{Cash: m.GetUndecidedCash(), Face: m.GetUndecidedFace()},
 		})
 	}
 	return page, nil

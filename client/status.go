@@ -93,6 +93,7 @@ func (s Status) Final() bool {
 }
 
 // Queued reports whether a venue's trade is carried after an outage, until its parties' mandates have room. Its Reason says so.
+// Only a trade that was saved before protocol version 4 can be.
 // From version 3, the end of either mandate stops it for as long as it is.
 func (s Status) Queued() bool { return s.State == Carried && s.Reason == protocol.OverMandate }
 

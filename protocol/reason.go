@@ -183,7 +183,7 @@ var advice = map[Reason]string{
 	VenueSuspended:   "The venue has been suspended by the authorities, who can reinstate it." + revivable + rebooking,
 	VenueLimit:       "This is not a refusal: the venue has reached its limit of new obligations for this cycle, or its share of a total; send it again after the cut-off. Places for dated trades come free at midnight UTC.",
 	NoMandate:        "The buyer or the seller has no live mandate for this venue; send it again once both have given one." + revivable,
-	OverMandate:      "It would have taken the buyer or the seller over a limit of its mandate for this venue; have the limit raised." + rebooking,
+	OverMandate:      "It would have taken the buyer or the seller over a limit of its mandate for this venue, and no allowance covers it; have the limit raised, or after an outage the cap on the allowance." + rebooking,
 	BadMandateNumber: "The member's last mandate for this venue has this number or a later one, so this one cannot come into force, though it may have been in force before; read the last one before you sign another.",
 	FutureMandate:    "This is not a refusal: the mandate before this one has not been taken here, and this one can come into force once it has; send it again.",
 

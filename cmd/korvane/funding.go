@@ -30,6 +30,8 @@ nothing counts as coming in from the new trades that this limit applies to. Nor 
 while the authorities cannot yet tell. Wherever that raises "short", a line says so, and
 gives what you are short of if none of those trades is rejected.
 
+It names each mandate under which a venue can add to that, with the cap on its allowance.
+
 Then it lists the obligations at risk: those that take from an account that is short,
 and those that were carried. With --json the needs come first, and then each of those.`,
 		Example: `  korvane funding --member M0001
@@ -56,7 +58,11 @@ and those that were carried. With --json the needs come first, and then each of 
 			if err != nil {
 				return err
 			}
-			if err := c.printNeeds(f, all, unmatched); err != nil {
+			mandates, err := c.liveMandates(ctx)
+			if err != nil {
+				return err
+			}
+			if err := c.printNeeds(f, all, unmatched, mandates); err != nil {
 				return err
 			}
 			out, heading := c.table(nil), "\nAt risk:\n"
@@ -78,6 +84,21 @@ and those that were carried. With --json the needs come first, and then each of 
 			return out.flush()
 		})
 	})
+}
+
+// liveMandates returns the member's, on a network that has venues and allowances.
+func (c *caller) liveMandates(ctx context.Context) (live []mandateTerms, _ error) {
+	net := c.connections.Network()
+	if len(net.Venues) == 0 || !net.GrantsAllowances() {
+		return nil, nil
+	}
+	all, err := c.MandateTerms(ctx, "")
+	for _, m := range all {
+		if m.Live {
+			live = append(live, termsOfMandate(net, m.Mandate, true))
+		}
+	}
+	return live, err
 }
 
 func printNeedRows(w io.Writer, needs []client.Need) {
@@ -103,7 +124,7 @@ func describeCutoff(cutoff time.Time) string {
 	return fmt.Sprintf("The next cut-off is at %s UTC, in %v.", at, wait.Round(time.Second))
 }
 
-func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
+func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int, mandates []mandateTerms) error {
 	shown := func(needs []client.Need) []client.Need {
 		return slices.DeleteFunc(append([]client.Need{}, needs...), func(n client.Need) bool {
 			return !all && n.Short.Sign() == 0 && n.Asset != protocol.CashName
@@ -124,7 +145,8 @@ func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 		Needs       []client.Need     `json:"needs"`
 		Later       []client.LaterDay `json:"later,omitzero"`
 		Unmatched   int               `json:"unmatched_sides,omitzero"`
-	}{Member: c.member, After: f.After, CutoffMS: f.Cutoff.UnixMilli(), Obligations: f.Obligations, OnHold: f.OnHold, Funded: funded, Needs: needs, Later: later, Unmatched: unmatched}, func(w io.Writer) {
+		Mandates    []mandateTerms    `json:"mandates,omitzero"`
+	}{Member: c.member, After: f.After, CutoffMS: f.Cutoff.UnixMilli(), Obligations: f.Obligations, OnHold: f.OnHold, Funded: funded, Needs: needs, Later: later, Unmatched: unmatched, Mandates: mandates}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s, after cycle %d: %d unsettled. %s\n", c.member, f.After, f.Obligations, describeCutoff(f.Cutoff))
 		printNeedRows(w, needs)
 		if f.OnHold > 0 {
@@ -139,6 +161,12 @@ func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 		}
 		if unmatched > 0 {
 			fmt.Fprintf(w, "\nThis leaves out your unmatched sides, of which there are %d: see 'korvane unmatched'.\n", unmatched)
+		}
+		gap := "\n"
+		for _, m := range mandates {
+			fmt.Fprintf(w, "%s%s can send trades for you, until %s in cash or %s in face amount is open.\n", gap, m.Venue, m.CashLimit, m.FaceLimit)
+			m.explain(w)
+			gap = ""
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -45,6 +46,45 @@ func (l *limit) Set(text string) error {
 // Type implements pflag.Value.
 func (*limit) Type() string { return "amount" }
 
+// An allowance is the cap on a mandate's allowance, as it is typed.
+type allowance uint32
+
+func (a allowance) String() string { return fmt.Sprint(uint32(a)) }
+
+// Set implements pflag.Value.
+func (a *allowance) Set(text string) error {
+	if text == "none" {
+		text = "0"
+	}
+	times, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || times > protocol.MaxAllowance {
+		return fmt.Errorf(`write how many times the limits, as a whole number up to %d, or "none"`, protocol.MaxAllowance)
+	}
+	*a = allowance(times)
+	return nil
+}
+
+// Type implements pflag.Value.
+func (*allowance) Type() string { return "times" }
+
+// describeAllowance says what the cap of a live mandate means. It says nothing on a network that has no allowances, or of a mandate that needs none.
+func describeAllowance(net *protocol.Network, m protocol.Mandate) string {
+	switch {
+	case !net.GrantsAllowances() || m.Limits == protocol.Limits{Cash: protocol.NoLimit, Face: protocol.NoLimit}:
+		return ""
+	case m.Allowance == 0:
+		return "no allowance: after an outage, the trades that it held up are rejected beyond the limits"
+	}
+	most := func(l uint64) string {
+		if l == protocol.NoLimit {
+			return unlimited
+		}
+		return new(big.Int).Mul(new(big.Int).SetUint64(l), big.NewInt(int64(m.Allowance)+1)).String()
+	}
+	return fmt.Sprintf("allowance %d: each cycle of an outage adds the limits once more, so up to %s in cash and %s in face amount can fall due at once",
+		m.Allowance, most(m.Cash), most(m.Face))
+}
+
 // A mandateTerms value is a mandate as it is printed.
 type mandateTerms struct {
 	Member    string `json:"member"`
@@ -53,41 +93,64 @@ type mandateTerms struct {
 	Live      bool   `json:"live"`
 	CashLimit limit  `json:"cash_limit"`
 	FaceLimit limit  `json:"face_limit"`
+	Allowance uint32 `json:"allowance"`
+	// meaning is what the allowance means, or empty.
+	meaning string
 }
 
-func termsOfMandate(m protocol.Mandate, live bool) mandateTerms {
-	return mandateTerms{Member: m.Member, Venue: m.Venue, Number: m.Number, Live: live, CashLimit: limit(m.Cash), FaceLimit: limit(m.Face)}
+func termsOfMandate(net *protocol.Network, m protocol.Mandate, live bool) mandateTerms {
+	terms := mandateTerms{Member: m.Member, Venue: m.Venue, Number: m.Number, Live: live, CashLimit: limit(m.Cash), FaceLimit: limit(m.Face), Allowance: m.Allowance}
+	if live {
+		terms.meaning = describeAllowance(net, m)
+	}
+	return terms
+}
+
+func (m mandateTerms) explain(w io.Writer) {
+	if m.meaning != "" {
+		fmt.Fprintf(w, "  %s\n", m.meaning)
+	}
 }
 
 func mandateCommand() *cobra.Command {
 	var c caller
 	var cash, face limit
 	var revoke bool
+	times := allowance(protocol.MaxAllowance)
 	var number uint64
 	cmd := &cobra.Command{
-		Use:   "mandate VENUE (--cash AMOUNT --face AMOUNT | --revoke)",
+		Use:   "mandate VENUE (--cash AMOUNT --face AMOUNT [--allowance TIMES] | --revoke)",
 		Short: "Let a trading venue send your trades, within limits, or stop it",
 		Long: `Mandate lets a venue bind you to trades without your signature on each. It replaces your
 last mandate for that venue at once. The limits bound your open obligations from the venue,
 carried ones included. Whoever holds the venue's key can use all of both limits in every cycle.
 
-Trades that the venue has already saved still settle, even if you lower a limit or revoke.
+An outage holds up the venue's trades, which then arrive together. So each cycle that an outage
+disturbs adds both limits once more to the mandate's allowance, and --allowance caps that. With
+the default, a day's outage costs you no trade, but a thief with the venue's key could then bind
+you to 289 times the limits at once. With "none", what is held up beyond the limits is rejected.
+
+Trades that were within the limits still settle, even if you lower a limit or revoke. A revocation
+stops those that need the allowance, if it comes before their cycle settles.
 
 Before it sends a mandate or a revocation, the command names its number. Until it has had its
 answer, the same command uses that number again, and so undoes nothing that another desk has done
 meanwhile. On another computer, give it as --number.`,
 		Example: `  korvane mandate --member M0001 XAMS --cash 500000000 --face 400000000
+  korvane mandate --member M0001 XAMS --cash 500000000 --face 400000000 --allowance 12
   korvane mandate --member M0001 XAMS --revoke`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().Var(&cash, "cash", `the most cash, bought or sold, in minor units such as cents; or "unlimited"`)
 	cmd.Flags().Var(&face, "face", `the most face amount that you are to deliver, in minor units; or "unlimited"`)
+	cmd.Flags().Var(&times, "allowance", `how many times the limits an outage may add, at most; or "none"`)
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "end the venue's authority")
 	cmd.Flags().Uint64Var(&number, "number", 0, "the mandate's number; repeating it is safe (default the next)")
 	annotate(cmd, aboveZero, "number")
 	cmd.MarkFlagsRequiredTogether("cash", "face")
 	cmd.MarkFlagsOneRequired("cash", "revoke")
 	cmd.MarkFlagsMutuallyExclusive("cash", "revoke")
+	cmd.MarkFlagsMutuallyExclusive("allowance", "revoke")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
 		if !revoke && !cmd.Flags().Changed("cash") {
 			return usageErrorf("give either --cash and --face, or --revoke")
@@ -95,22 +158,29 @@ meanwhile. On another computer, give it as --number.`,
 		if err := c.recall(args); err != nil {
 			return err
 		}
-		m, err := c.giveMandate(ctx, protocol.Mandate{Venue: args[0], Number: number, Revoke: revoke, Limits: protocol.Limits{Cash: uint64(cash), Face: uint64(face)}})
+		m := protocol.Mandate{Venue: args[0], Number: number, Revoke: revoke, Limits: protocol.Limits{Cash: uint64(cash), Face: uint64(face)}}
+		if !revoke {
+			m.Allowance = uint32(times)
+		}
+		m, err := c.giveMandate(ctx, m, cmd.Flags().Changed("allowance"))
 		if err != nil {
 			return err
 		}
-		return c.print(termsOfMandate(m, !revoke), func(w io.Writer) {
+		terms := termsOfMandate(c.connections.Network(), m, !revoke)
+		return c.print(terms, func(w io.Writer) {
 			if revoke {
 				fmt.Fprintf(w, "revoked the mandate for %s (number %d)\n", m.Venue, m.Number)
 			} else {
 				fmt.Fprintf(w, "gave %s a mandate for %s in cash and %s in face amount (number %d)\n", m.Venue, cash, face, m.Number)
+				terms.explain(w)
 			}
 		})
 	})
 }
 
 // giveMandate gives a mandate or a revocation. One without a number gets the next, which is named first.
-func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.Mandate, error) {
+// Before version 4 it leaves out the allowance, unless the user has chosen that.
+func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate, choseAllowance bool) (protocol.Mandate, error) {
 	venue := []uint64{c.fingerprint([]byte("venue " + m.Venue))}
 	if m.Revoke {
 		c.order.Held = venue
@@ -127,6 +197,8 @@ func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.
 	switch {
 	case err != nil:
 		return m, beforeWriting(err)
+	case choseAllowance && !c.connections.Network().GrantsAllowances():
+		return m, exitError{error: errors.New("mandates have no allowance until the network switches to protocol version 4, so nothing was signed: leave out --allowance"), code: exitNo}
 	case m.Number > next.Number:
 		// Whoever saw it could keep it until its turn, which may come after a revocation.
 		return m, exitError{error: fmt.Errorf("the next mandate has the number %d, so nothing was signed", next.Number), code: exitNo}
@@ -148,10 +220,13 @@ func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.
 		if m.Revoke {
 			break
 		}
+		// A repeat signs no time, or it would seem later than a revocation that has come since the first try.
+		m.DecidedAtMS = next.DecidedAtMS
 		if err := c.order.tellHolds(venue); err != nil {
 			c.warn("an unanswered revocation will take this for another desk's mandate: %v", err)
 		}
 	}
+	m.Allowance = min(m.Allowance, next.Allowance)
 	err = c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
 		if !m.Revoke {
 			return c.GiveMandate(ctx, &m)
@@ -178,17 +253,19 @@ func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate) (protocol.
 // A mandateLine is a client.MandateStatus as it is printed.
 type mandateLine struct {
 	mandateTerms
-	CashOpen    uint64 `json:"cash_open,string"`
-	FaceOpen    uint64 `json:"face_open,string"`
-	CashLeft    limit  `json:"cash_left"`
-	FaceLeft    limit  `json:"face_left"`
-	Incomplete  bool   `json:"incomplete,omitzero"`
-	Approximate bool   `json:"approximate,omitzero"`
+	CashOpen      uint64 `json:"cash_open,string"`
+	FaceOpen      uint64 `json:"face_open,string"`
+	CashUndecided uint64 `json:"cash_undecided,string,omitzero"`
+	FaceUndecided uint64 `json:"face_undecided,string,omitzero"`
+	CashLeft      limit  `json:"cash_left"`
+	FaceLeft      limit  `json:"face_left"`
+	Incomplete    bool   `json:"incomplete,omitzero"`
+	Approximate   bool   `json:"approximate,omitzero"`
 }
 
-func lineOfMandate(s client.MandateStatus) mandateLine {
+func lineOfMandate(net *protocol.Network, s client.MandateStatus) mandateLine {
 	return mandateLine{
-		mandateTerms: termsOfMandate(s.Mandate, s.Live), CashOpen: s.Open.Cash, FaceOpen: s.Open.Face,
+		mandateTerms: termsOfMandate(net, s.Mandate, s.Live), CashOpen: s.Open.Cash, FaceOpen: s.Open.Face, CashUndecided: s.Undecided.Cash, FaceUndecided: s.Undecided.Face,
 		CashLeft: limit(s.Left().Cash), FaceLeft: limit(s.Left().Face), Incomplete: s.Incomplete, Approximate: s.Approximate,
 	}
 }
@@ -207,6 +284,13 @@ func (m mandateLine) text(w io.Writer) {
 		fmt.Fprint(w, " (the two amounts may be of different moments)")
 	}
 	fmt.Fprintln(w)
+	if m.Live && (m.CashOpen > uint64(m.CashLimit) || m.FaceOpen > uint64(m.FaceLimit)) {
+		fmt.Fprintf(w, "  %d in cash and %d in face amount are open, which is above the limits\n", m.CashOpen, m.FaceOpen)
+	}
+	if m.CashUndecided > 0 || m.FaceUndecided > 0 {
+		fmt.Fprintf(w, "  %d more in cash and %d in face amount are over a limit for now, and their cycles will accept or reject them\n", m.CashUndecided, m.FaceUndecided)
+	}
+	m.explain(w)
 }
 
 func mandatesCommand() *cobra.Command {
@@ -215,7 +299,8 @@ func mandatesCommand() *cobra.Command {
 		Use:   "mandates [COUNTERPARTY]",
 		Short: "List mandates, and how much is left of each",
 		Long: `Mandates lists those that a member has given, or that a venue has been given, or only the one
-with COUNTERPARTY. What is left is the limit less the obligations that have no outcome yet.`,
+with COUNTERPARTY. What is left is the limit less the obligations that have no outcome yet.
+The allowance is how many times the limits an outage may add: see 'korvane help mandate'.`,
 		Example: `  korvane mandates --member M0001
   korvane mandates --member XAMS M0001`,
 		Args: cobra.MaximumNArgs(1),
@@ -232,7 +317,7 @@ with COUNTERPARTY. What is left is the limit less the obligations that have no o
 		}
 		out := c.table(nil)
 		for _, status := range mandates {
-			line := lineOfMandate(status)
+			line := lineOfMandate(c.connections.Network(), status)
 			out.add(line, nil, line.text)
 		}
 		return out.flush()

@@ -396,14 +396,18 @@ type MandateStatus struct {
 	Mandate *Mandate `protobuf:"bytes,1,opt,name=mandate,proto3" json:"mandate,omitempty"`
 	// False if it is a revocation, or if the member's key has been replaced since.
 	Live bool `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
-	// What the limits bound: the sums over the obligations that are saved, were within the limits then, and have no outcome yet.
+	// What the limits bound: the sums over the obligations that are saved, were accepted, and have no outcome yet.
 	OpenCash uint64 `protobuf:"varint,3,opt,name=open_cash,json=openCash,proto3" json:"open_cash,omitempty"`
 	OpenFace uint64 `protobuf:"varint,4,opt,name=open_face,json=openFace,proto3" json:"open_face,omitempty"`
 	// So many milliseconds ago the member had not yet decided on the mandate. Without a signed time, this is the time
 	// since its cycle opened, when the log did not yet have it. It is 0 if the authority cannot tell.
 	YoungerThanMs uint64 `protobuf:"varint,5,opt,name=younger_than_ms,json=youngerThanMs,proto3" json:"younger_than_ms,omitempty"`
 	// So many numbers have been skipped since it was given. Its number here is the last of those.
-	Skipped       uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// Version 4: the same sums over the trades that are over either party's limits for now, and whose first cycle has no commit.
+	// They may yet be accepted, by an allowance or by the room that an earlier cycle gives back.
+	UndecidedCash uint64 `protobuf:"varint,7,opt,name=undecided_cash,json=undecidedCash,proto3" json:"undecided_cash,omitempty"`
+	UndecidedFace uint64 `protobuf:"varint,8,opt,name=undecided_face,json=undecidedFace,proto3" json:"undecided_face,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +480,20 @@ func (x *MandateStatus) GetYoungerThanMs() uint64 {
 func (x *MandateStatus) GetSkipped() uint64 {
 	if x != nil {
 		return x.Skipped
+	}
+	return 0
+}
+
+func (x *MandateStatus) GetUndecidedCash() uint64 {
+	if x != nil {
+		return x.UndecidedCash
+	}
+	return 0
+}
+
+func (x *MandateStatus) GetUndecidedFace() uint64 {
+	if x != nil {
+		return x.UndecidedFace
 	}
 	return 0
 }
@@ -689,14 +707,16 @@ const file_korvane_v1_venues_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\x12\x15\n" +
-	"\x06now_ms\x18\x04 \x01(\x04R\x05nowMs\"\xce\x01\n" +
+	"\x06now_ms\x18\x04 \x01(\x04R\x05nowMs\"\x9c\x02\n" +
 	"\rMandateStatus\x12-\n" +
 	"\amandate\x18\x01 \x01(\v2\x13.korvane.v1.MandateR\amandate\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1b\n" +
 	"\topen_cash\x18\x03 \x01(\x04R\bopenCash\x12\x1b\n" +
 	"\topen_face\x18\x04 \x01(\x04R\bopenFace\x12&\n" +
 	"\x0fyounger_than_ms\x18\x05 \x01(\x04R\ryoungerThanMs\x12\x18\n" +
-	"\askipped\x18\x06 \x01(\x04R\askipped\"Y\n" +
+	"\askipped\x18\x06 \x01(\x04R\askipped\x12%\n" +
+	"\x0eundecided_cash\x18\a \x01(\x04R\rundecidedCash\x12%\n" +
+	"\x0eundecided_face\x18\b \x01(\x04R\rundecidedFace\"Y\n" +
 	"\x12GetOverrunsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x1d\n" +
 	"\n" +

@@ -286,6 +286,16 @@ func (x *Exposures) Open(venue protocol.Venue, member protocol.Member) (cash, fa
 	return a.cash.saturated(), a.face.saturated()
 }
 
+// Undecided returns the same sums over the trades that an outlook finds over a limit, and that their cycles may yet accept. Before version 4 there are none.
+func (x *Exposures) Undecided(venue protocol.Venue, member protocol.Member) (cash, face uint64) {
+	if !x.admission.drains || int(member) >= len(x.accounts[venue]) {
+		return 0, 0
+	}
+	sums := x.accounts[venue][member].queue
+	sums.add(x.accounts[venue][member].doubtful)
+	return sums.cash.saturated(), sums.face.saturated()
+}
+
 // A venueTally is the part of a [Tally] that concerns venues.
 type venueTally struct {
 	exposures Exposures

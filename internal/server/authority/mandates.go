@@ -222,6 +222,7 @@ func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandate
 				Allowance: standing.Allowance, DecidedAtMs: standing.DecidedAtMS,
 			}}
 			m.OpenCash, m.OpenFace = open.exposures.Open(p.venue, p.member)
+			m.UndecidedCash, m.UndecidedFace = open.exposures.Undecided(p.venue, p.member)
 			m.YoungerThanMs = now.age(standing, s.node.Now())
 			response.Mandates = append(response.Mandates, m)
 		}

@@ -161,7 +161,7 @@ func (s *Statement) status(o *client.Outcome) element {
 		path = "SttlmSts/Flng/Rsn"
 		code = map[[2]bool]string{{true, true}: "MONY", {true, false}: "LACK", {false, true}: "CMON", {false, false}: "CLAC"}[[2]bool{own, cash}]
 	}
-	if o.State == client.Carried && s.nextDay(max(o.Cycle, s.AsOf)) == o.SettlementDate {
+	if o.State == client.Carried && s.nextDay(max(o.Cycle, s.AsOf)) <= o.SettlementDate {
 		path = "SttlmSts/Pdg/Rsn"
 	}
 	return reason(path, code, why)

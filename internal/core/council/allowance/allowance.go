@@ -66,9 +66,7 @@ type Mandate struct {
 	Cap uint32
 }
 
-// Left returns what a mandate may still draw. An amount that passes 64 bits is given as [protocol.NoLimit].
-func (b Book) Left(id ID, m Mandate) protocol.Limits { return b.left(m, b.drawn[id]) }
-
+// left returns what a mandate may still draw. An amount that passes 64 bits is given as [protocol.NoLimit].
 func (b Book) left(m Mandate, drawn protocol.Limits) protocol.Limits {
 	left := func(limit, drawn uint64) uint64 {
 		high, all := bits.Mul64(limit, min(b.earned, uint64(m.Cap)))
