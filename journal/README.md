@@ -113,6 +113,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [101 Free deliveries](101-free-deliveries.md) | A signed kind allows one amount of zero; a free delivery is urgent, and claims places from its first cycle | Urgent alone (the first try); a notional value (reasoned) | In a short book 65% settle, against 58% as sales |
 | [103 The seal](103-the-seal.md) | The council keeps each gateway folder's latest change, and a folder that lacks it only serves reads | More notes (built); a partial journal, a bare number (modelled) | Five wrong answers end, and 866 lines of notes go | |
 | [103a What a gateway sends by itself](103a-what-a-gateway-sends-by-itself.md) | Holds and revocations are retried from a table; lost withdrawals go before any side | Scanning open entries; waiting for the whole sweep (both reasoned) | A back office may repeat too slowly | |
+| [102 Allowances](102-allowances.md) | An outage adds to a capped allowance, and nothing queues | Counting by the schedule, in the shards or the council (both modelled) | Ten hours away cost none of 738 trades. A thief can then settle 122 limits, unless revoked or capped |
 | [105 Disputed times](105-disputed-times.md) | Wait for the fourth reading when three disagree, and give no time rather than a wrong one | Clocks in precommits; readings at the vote; the proposer's clock | Nothing is added to finality. A slow clock beside a dead replica delays a statement by 10.8 s | |
 | [104 Payments by their terms](104-payments-by-their-terms.md) | The id follows from the terms, and a claim says which run has paid | A nonce in the id or a new field (both reasoned) | It needs no file, and no new version |
 | [106 Outages by time](106-outages-by-time.md) | An outage keeps its time when the schedule changes, and reaches a day ahead; a backlog that shrinks uses up no tries |

@@ -1,11 +1,10 @@
 # last-day-without-room: a queued trade's last day can end before it has room
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that trade through a venue, after an outage.
-- **What happens:** A queued trade is rejected when its last day ends, if the mandate's headroom on that day goes to other trades, or if its venue takes over 10 s to send it again.
-- **What to do:** Raise the mandate before the day ends, or book the rejected trade again.
+## How it ended
 
-## Record
+Version 4 has [allowances](../102-allowances.md), so a trade on its last day needs no other cycle's room. All four stories of `TestNoTradeTakesTheRoomOfAnothersLastDayInAnOutage` now settle it. A venue that is back only after the day's last cut still misses that day, as any sender does. Version 3 keeps the old rule, since its histories must replay.
+
+## Record, from version 3
 
 It was foreseen in fixing [outage-at-last-cut](outage-at-last-cut.md). **It is fixed only in part.**
 

@@ -1,11 +1,10 @@
 # no-day-archived: a queued trade without dates holds back archiving
 
-- **Severity:** capacity
-- **Who is affected:** Operators of authorities.
-- **What happens:** A queued or retried trade without dates holds back archiving for as long as it waits, which in a queue can be 32 days. Nothing is lost.
-- **What to do:** Leave room on the data disk for 32 more days, or have the parties cancel the trade.
+## How it ended
 
-## Record
+Version 4 has [allowances](../102-allowances.md), so no trade without dates waits for longer than its tries. `TestAFloodLeavesNothingThatKeepsALaterDateFromTheArchive` guards that. Version 3 keeps the old rule, since its histories must replay.
+
+## Record, from version 3
 
 The review of 0856bba found it.
 

@@ -1,13 +1,12 @@
 # queue-jams: the trades that have a mandate's room need those that wait for it
 
-- **Severity:** wrong answer
-- **Who is affected:** Dealers that buy and sell back to back at venues, after an outage.
-- **What happens:** The mandate can be filled by trades that need other trades which are queued behind them. They are then rejected as short, though all were funded. Under the rule `member`, it is enough that the dealer sells on what is queued.
-- **What to do:** Raise the mandate before the trades run out of retries.
+## How it ended
 
-## Record
+Version 4 has [allowances](../102-allowances.md) and no queue, so a backlog's purchases and sales are netted in one cycle. `TestAFlatDealerLosesNoTradeToAnOutage` and `TestTenHoursOfOutageCostNoFundedTrade` guard that. Version 3 keeps the old rule, since its histories must replay.
 
-**This bug is open.** The eleventh hunt found it twice on real processes, as queue-deadlocks-flat-member and member-rule-deadlocks-queue. Neither lost a trade without an outage.
+## Record, from version 3
+
+The eleventh hunt found it twice on real processes, as queue-deadlocks-flat-member and member-rule-deadlocks-queue. Neither lost a trade without an outage.
 
 **How it shows.** A dealer with no cash and no bonds buys and sells back to back at venues. After an outage of 8 cycles, 10 of its 24 sets were rejected as `SHORTFALL`, some 25 to 40 cycles later.
 Under the rule `member`, a firm sold on each purchase by a signed trade. After an outage of 5 cycles it was left out of every cycle whole, and lost all ten trades.

@@ -1,13 +1,12 @@
 # queue-spares-a-defaulter: a rich buyer's queue keeps a defaulter's trades open
 
-- **Severity:** delay
-- **Who is affected:** Parties to a chain of defaults, after an outage.
-- **What happens:** A failing trade is retried until the outage's queue has drained, if that queue would pay or deliver to its other party. It is rejected late. Nothing is lost.
-- **What to do:** Both parties can cancel the trade.
+## How it ended
 
-## Record
+Version 4 has [allowances](../102-allowances.md), and no queue for whose sake anything is spared. `TestABacklogSparesNoTradeOfADefaulter` guards that. Version 3 keeps the old rule, since its histories must replay.
 
-**This bug is open.** It came with the fix of [queue-misses-flat-dealer](queue-misses-flat-dealer.md), and the eleventh hunt showed it on real processes.
+## Record, from version 3
+
+It came with the fix of [queue-misses-flat-dealer](queue-misses-flat-dealer.md), and the eleventh hunt showed it on real processes.
 
 **How it shows.** A dealer with nothing sells a bond for less than it buys it, so both trades must fail. Its buyer is rich, and has other sales in an outage's queue. Both trades were rejected in cycle 13, and not in cycle 7.
 Meanwhile they held [places](queue-spares-only-a-portion.md). A queue can last 32 days.

@@ -1,13 +1,12 @@
 # queue-spares-only-a-portion: what awaits a queue loses its tries once the places are taken
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that sell on what an outage has queued, when over 300,000 such trades (by default) fail at once.
-- **What happens:** Only that many trades, and then each member's quota, keep their retries. The rest can be rejected as short.
-- **What to do:** Fund the onward sales from other holdings, or book them again.
+## How it ended
 
-## Record
+Version 4 has [allowances](../102-allowances.md), so a backlog settles together with what relies on it, and nothing has to be spared. `TestAllThatReliesOnABacklogSettles` guards that. Version 3 keeps the old rule, since its histories must replay.
 
-**This bug is open.** The eleventh hunt found it on real processes, with an `obligation_total` of 16.
+## Record, from version 3
+
+The eleventh hunt found it on real processes, with an `obligation_total` of 16.
 
 **How it shows.** After an outage of 18 cycles, a member's 18 purchases at a venue drain from the queue, two a cycle. Six of its 18 onward sales are rejected as short in a timely cycle, against promise 11.
 

@@ -1,11 +1,10 @@
 # queued-behind-a-flood: a good trade can run out of patience behind others
 
-- **Severity:** wrong answer
-- **Who is affected:** Members that trade through a venue, after an outage.
-- **What happens:** A good trade that is queued behind a runaway venue's trades is rejected after 32 days, if new trades use up the mandate's headroom for so long.
-- **What to do:** Cancel the unwanted trades with their counterparties, or book the good trade again.
+## How it ended
 
-## Record
+This is now a limit of the design. With version 4's [allowances](../102-allowances.md) such a trade is rejected in its first cycle, and not after 32 days, so its parties can book it again at once. The log cannot tell which of a backlog's trades would have been over without the outage. `TestAFloodLeavesNothingThatKeepsALaterDateFromTheArchive` shows the rejection. Version 3 keeps the old rule, since its histories must replay.
+
+## Record, from version 3
 
 It was foreseen in designing [the rules for outages](../86-measuring-outages.md).
 

@@ -408,3 +408,10 @@ The paying clerk of test/independent draws a new amount in each round, wants 9 f
 `TestTheFirstReleaseGetsNoLinksAfterASwitch` is now the last step of `TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce`. The tests of workers of 49ec826 and of `NAME.moved.json` now want the refusal and one file.
 `TestAFalseExcuseFailsTheAudit` is pinned to version 3. Property tests have a fixed seed, and test/hunt draws others.
 The independent judge wanted each cycle's share of value. It now wants none in a cycle of version 4, the exact share before the switch, and either for an older cycle that is read after it. It judges every answer, where it judged one for each cycle. `TestAMembersBoundShowsADryMarket`, an expected failure, became `TestOnlyOperatorsSeeADryMarketInTheBound`, since promise 11 no longer gives members a bound.
+From version 4 mandates have [allowances](../102-allowances.md), and nothing new is queued.
+
+- The tests of queues now run on version 3, unchanged: the council's that use `roomForOne`, those of `later_test.go`, `patience_test.go`, `standby_test.go`, `returning_test.go` and `queued_outlook_test.go`, the audit's of `awaiting_test.go`, `mandates_test.go`, `queues_test.go` and `twice_test.go`, and every fourth seed of dusk. `TestSeedsWithVenues` has a twin on version 3, which alone expects queues and trades that are counted beside an unsettled cycle.
+- The expected failures of six bugs in queues became tests of version 4, in the two files `allowances_test.go`. A trade behind a flood must now be rejected in its first cycle, where the old test wanted it never rejected.
+- Two tests of intake give their mandates an allowance, and want what they did. A case of `TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp` wanted no wait early in a day, and now wants the 10 s for revocations.
+- The judge lets an open amount pass the limit by one limit for each disturbed cycle, if the mandate has an allowance.
+- `TestTheAgeOfAMandateOutlastsARestart` went with the file that it tested. The test of outage-revocation-ends-later-mandate is unwrapped, and no longer waits for that file.

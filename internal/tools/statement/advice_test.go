@@ -84,6 +84,17 @@ func TestACashStatementNamesItsServicerDatesAndCounterparties(t *testing.T) {
 	}
 }
 
+func TestAQueuedTradeIsPendingBeforeItsSettlementDate(t *testing.T) {
+	s := &Statement{Source: history{}, Network: written(t).Network, AsOf: 1}
+	o := &client.Outcome{Identity: protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob"}, Terms: protocol.Terms{ISIN: bond, Quantity: 1, Cash: 1}}
+	o.Status = client.Status{State: client.Carried, Cycle: 1, Reason: protocol.OverMandate}
+	o.SettlementDate = s.nextDay(1).AddDays(2)
+	var message strings.Builder
+	if err := s.AdviseOutcome(&message, o, late); err != nil || !strings.Contains(message.String(), "<Pdg>") {
+		t.Errorf("it should be pending: %v\n%s", err, &message)
+	}
+}
+
 func TestATradeFailsOnceItsSettlementDateIsOver(t *testing.T) {
 	s := &Statement{Source: history{}, Network: written(t).Network}
 	o := &client.Outcome{Identity: protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob"}, Terms: protocol.Terms{ISIN: bond, Quantity: 1, Cash: 1}}
