@@ -20,7 +20,7 @@ func printedNeeds(t *testing.T, f *client.Funding, asJSON bool) string {
 	var out strings.Builder
 	c := caller{cmd: new(cobra.Command), json: asJSON, connections: connections}
 	c.cmd.SetOut(&out)
-	if err := c.printNeeds(f, false, 0); err != nil {
+	if err := c.printNeeds(f, false, 0, nil); err != nil {
 		t.Fatal(err)
 	}
 	return out.String()

@@ -2,7 +2,7 @@
 
 ## How it ended
 
-This is now a limit of the design. With version 4's [allowances](../102-allowances.md) such a trade is rejected in its first cycle, and not after 32 days, so its parties can book it again at once. The log cannot tell which of a backlog's trades would have been over without the outage. `TestAFloodLeavesNothingThatKeepsALaterDateFromTheArchive` shows the rejection. Version 3 keeps the old rule, since its histories must replay.
+This is now a limit of the design. With version 4's [allowances](../102-allowances.md) such a trade is rejected in its first cycle, and not after 32 days, so its parties can book it again at once. The log cannot tell which of a backlog's trades would have been over without the outage. `TestATradeBehindAFloodInAnOutageSettles` is expected to fail. Version 3 keeps the old rule, since its histories must replay.
 
 ## Record, from version 3
 

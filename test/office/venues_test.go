@@ -174,8 +174,23 @@ func TestBothSidesSeeWhatIsLeftOfAMandate(t *testing.T) {
 
 // The five authorities that settle in the end have all restarted, and one of them has lost its disk.
 func TestLimitsAreCountedAlikeAfterARestartAndARebuild(t *testing.T) {
-	m := open(t, 0)
-	venue := m.admitVenue(100_000)
+	m, venue, over := countAfterARebuild(t, protocol.Version)
+	// After a halt the allowance covers it, even under the limit of one cent.
+	m.reach(venue, over, client.Settled)
+}
+
+func TestAQueueIsCountedAlikeAfterARestartAndARebuild(t *testing.T) {
+	m, venue, over := countAfterARebuild(t, 3)
+	// After a halt it waits, for the room that the failing trade holds.
+	m.want("that the trade that was over is queued", m.reach(venue, over, client.Carried).Queued(), "true")
+	_, err := m.ada.RevokeMandate(m.ctx, exchange)
+	m.must(err)
+	m.want("the trade that was over", m.reach(venue, over, client.Rejected).Reason, "OVER_MANDATE")
+}
+
+func countAfterARebuild(t *testing.T, version int) (_ *market, venue *client.Handle, over protocol.Obligation) {
+	m := openAt(t, version, 0, 2)
+	venue = m.admitVenue(100_000)
 	m.mandate(m.ada, 1000, 0)
 	m.mandate(m.bob, protocol.NoLimit, protocol.NoLimit)
 	failing := m.venueTrade("failing", scarce, 300)
@@ -197,14 +212,11 @@ func TestLimitsAreCountedAlikeAfterARestartAndARebuild(t *testing.T) {
 	mandates, err := m.ada.Mandates(m.ctx, exchange)
 	m.must(err)
 	m.want("what is open", []any{mandates[0].Number, mandates[0].Open.Cash}, "[3 1500]")
+	m.want("what is undecided", mandates[0].Undecided.Cash, map[bool]string{true: "1", false: "0"}[version > 3])
 	m.must(m.Enact(m.ctx, m.client, protocol.Resume{}))
 	m.reach(venue, within, client.Settled)
 	m.reach(venue, raised, client.Settled)
-	// After a halt it waits, for the room that the failing trade holds.
-	m.want("that the trade that was over is queued", m.reach(venue, over, client.Carried).Queued(), "true")
-	_, err = m.ada.RevokeMandate(m.ctx, exchange)
-	m.must(err)
-	m.want("the trade that was over", m.reach(venue, over, client.Rejected).Reason, "OVER_MANDATE")
+	return m, venue, over
 }
 
 // Each shard keeps five holders or more, so the service goes on (promise 21). But only four authorities have both shards.

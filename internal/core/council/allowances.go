@@ -47,7 +47,8 @@ type allowanceDeal struct {
 }
 
 func (c *Council) allowanceDeal() allowanceDeal {
-	basis, log, latest := c.settling.basis, c.MandateLog(), *c.governance.Mandates()
+	basis, log := c.settling.basis, c.MandateLog()
+	latest := *c.governance.Mandates()
 	book := c.allowances(basis.disturbed)
 	if book.Earned() == 0 {
 		return allowanceDeal{}

@@ -6,6 +6,7 @@ import (
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/knownbug"
 )
 
@@ -24,5 +25,16 @@ func TestARingOfFiveCannotPassOverAnOlderBuyer(t *testing.T) {
 		}
 		w.Settle()
 		story.Want(t, "the older buyer's trade", w.Status(older).State, outcome.Settled)
+	})
+}
+
+// The last trade was meant for the second cycle, and would have had its room. The first one's flood takes the allowance.
+func TestATradeBehindAFloodInAnOutageSettles(t *testing.T) {
+	knownbug.Expect(t, "queued-behind-a-flood", `OVER_MANDATE`, func(t *testing.T) {
+		w := withAllowance(t, protocol.MaxAllowance)
+		w.Away(2)
+		o := sendNow(w, 20)[19]
+		w.Settle()
+		story.Want(t, "why it is rejected", w.Status(o).Reason, protocol.OK)
 	})
 }
