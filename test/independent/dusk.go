@@ -33,10 +33,13 @@ func atDusk(seed uint64) bool { return seed >= firstDuskSeed && (seed-firstDuskS
 
 func duskGenesis(seed uint64) protocol.Genesis {
 	g := clerksGenesis()
-	if duskKind(seed) == duskOfQueues {
-		g.Version = 3
-	}
 	g.CycleMS, g.DeadlineMS, g.Shards = duskCycle.Milliseconds(), duskCycle.Milliseconds()/2, 1
+	switch duskKind(seed) {
+	case duskOfQueues:
+		g.Version = 3
+	case duskOfNight:
+		g.CycleMS = nightCycle.Milliseconds()
+	}
 	g.BookTotal = duskBook
 	g.Weights = map[string]int64{trader: 4, matcher: 2}
 	// With few members, no portion rounds down to nothing. One that is no clerk carries the rows.
@@ -77,9 +80,9 @@ func (r *run) playDusk(outer context.Context) error {
 	case duskOfQueues:
 		actors[len(actors)-1] = v.tradeAtTheLimit
 	case duskOfNight:
-		night = nightCycles * duskCycle
+		night = nightCycles * nightCycle
 		v.outage.to = v.outage.from + night.Microseconds()
-		actors = []func(){func() { v.useAllowance(v.struck + nightCycles + 2) }}
+		actors = []func(){func() { v.useAllowance(v.net.open(v.outage.to) + 2) }}
 	}
 	var failed error
 	err := r.awaitBeyond(night, "the evening's business", func(ctx context.Context) {

@@ -3,6 +3,7 @@ package main
 // This file has what a venue does at dusk from version 4, and the night: that scene with only the venue, and an outage of 120 cycles.
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 const (
 	// nightCycles is ten hours' worth, if they last five minutes.
 	nightCycles = 120
+	nightCycle = time.Second
 	// revokesAfter is how long a member takes to get its revocation through, once the council is back. The first cut must wait for longer.
 	revokesAfter = 2 * time.Second
 )
@@ -32,13 +34,13 @@ func (v *evening) sale(days int) deal {
 }
 
 // tradeEachCycle has the venue fill the mandate in some cycles, and send at once all that it has not had an answer to.
-func (v *evening) tradeEachCycle(first, last uint64, days int) {
+func (v *evening) tradeEachCycle(first, last uint64, days int, moment func(*rand.Rand, uint64) int64) {
 	dice, made := v.dice("each cycle"), make(chan deal, last+1-first)
 	var deals []deal
 	race(func() {
 		defer close(made)
 		for number := first; number <= last; number++ {
-			v.at(v.inTimeFor(dice, number))
+			v.at(moment(dice, number))
 			d := v.sale(days)
 			v.believe(limitsHold, "no outage puts a venue's trade over its mandate", d, settles)
 			deals = append(deals, d)
@@ -83,10 +85,10 @@ func (v *evening) steal(revokes bool) {
 func (v *evening) useAllowance(last uint64) {
 	switch dice := v.dice(granter); {
 	case dice.IntN(2) == 0:
-		v.steal(dice.IntN(3) > 0)
+		v.steal(dice.IntN(3) > 0 && last == lastOfDay) // The night's cycles are too short for a cut to wait so long.
 	case last > lastOfDay:
-		v.tradeEachCycle(lastOfDay-3, last, 0)
+		v.tradeEachCycle(lastOfDay-3, last, 0, func(_ *rand.Rand, number uint64) int64 { return v.net.cutoff(number) - nightCycle.Microseconds()/2 })
 	default:
-		v.tradeEachCycle(lastOfDay-3, last, dice.IntN(2))
+		v.tradeEachCycle(lastOfDay-3, last, dice.IntN(2), v.inTimeFor)
 	}
 }
