@@ -37,7 +37,7 @@ func TestAnOutageOfWorkersIsMeasuredAndHoldsADaysLastCut(t *testing.T) {
 		}
 		hurtWorkers(workload.Resume)
 		a.awaitLast(everyone)
-		if a.lastDisturbed != 1 {
+		if a.credit == 0 {
 			a.failf("the cycle is not called disturbed")
 		}
 		a.patiently(a.checkEverything)

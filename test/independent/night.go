@@ -70,8 +70,8 @@ func (v *evening) steal(revokes bool) {
 	v.at(v.outage.from + second)
 	v.sendBundle(oldVenue, rows...)
 	// Only a cut that the council's absence has held up waits for a revocation.
-	if <-v.revived; revokes && v.councilAway && v.net.open(v.outage.from+second) < v.net.open(v.outage.to) {
-		sleep(v.ctx, revokesAfter)
+	if revokes && v.councilAway && v.net.open(v.outage.from+second) < v.net.open(v.outage.to) {
+		v.at(v.outage.to + revokesAfter.Microseconds())
 		v.give(v.nextMandate(granter, oldVenue, 0, 0))
 		v.awaitEnd(deals...)
 		settled := slices.DeleteFunc(deals, func(d deal) bool { return v.statusAt(groups[council], d).State != pb.Status_STATE_SETTLED })
