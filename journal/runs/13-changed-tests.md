@@ -412,7 +412,7 @@ From version 4 mandates have [allowances](../102-allowances.md), and nothing new
 
 - The tests of queues now run on version 3, unchanged: the council's that use `roomForOne`, those of `later_test.go`, `patience_test.go`, `standby_test.go`, `returning_test.go` and `queued_outlook_test.go`, the audit's of `awaiting_test.go`, `mandates_test.go`, `queues_test.go` and `twice_test.go`, and every fourth seed of dusk. `TestSeedsWithVenues` has a twin on version 3, which alone expects queues and trades that are counted beside an unsettled cycle.
 - The expected failures of six bugs in queues became tests of version 4, in the two files `allowances_test.go`. A trade behind a flood must now be rejected in its first cycle, where the old test wanted it never rejected.
-- The books of `TestManyDaysWithEveryFeature` follow allowances, exactly, in place of queues. `TestLimitsAreCountedAlikeAfterARestartAndARebuild` wants the allowance to cover its trade, and has a twin on version 3 that wants the queue.
+- The books of `TestManyDaysWithEveryFeature` follow allowances, exactly, in place of queues. `TestLimitsAreCountedAlikeAfterARestartAndARebuild` wants the allowance to cover its trade, and has a twin on version 3 that wants the queue. So has `TestBothSidesSeeWhatIsLeftOfAMandate`, whose last trade now fits beside what the cycle before leaves open.
 - Two tests of intake give their mandates an allowance, and want what they did. A case of `TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp` wanted no wait early in a day, and now wants the 10 s for revocations.
 - The judge lets an open amount pass the limit by one limit for each disturbed cycle, if the mandate has an allowance.
 - `TestTheAgeOfAMandateOutlastsARestart` went with the file that it tested. The test of outage-revocation-ends-later-mandate is unwrapped, and no longer waits for that file.

@@ -139,8 +139,12 @@ func TestAVenuesTradeIsAnOrdinaryObligation(t *testing.T) {
 	}
 }
 
-func TestBothSidesSeeWhatIsLeftOfAMandate(t *testing.T) {
-	m := open(t, 0)
+func TestBothSidesSeeWhatIsLeftOfAMandate(t *testing.T) { seeWhatIsLeft(t, protocol.Version) }
+
+func TestBothSidesSeeWhatIsLeftOfAMandateInVersionThree(t *testing.T) { seeWhatIsLeft(t, 3) }
+
+func seeWhatIsLeft(t *testing.T, version int) {
+	m := openAt(t, version, 0, 2)
 	m.ctx = client.WithReader(m.ctx, new(client.Reader)) // Otherwise all of one handle's tries could lag behind what another has seen.
 	venue := m.admitVenue(100_000)
 	m.mandate(m.ada, 1000, 0)
@@ -164,7 +168,11 @@ func TestBothSidesSeeWhatIsLeftOfAMandate(t *testing.T) {
 	m.want("after the revocation", m.reasons(venue, m.venueTrade("late", plentiful, 1), within), "[NO_MANDATE ]")
 	m.must(m.Enact(m.ctx, m.client, protocol.Resume{}))
 	m.reach(m.ada, within, client.Settled)
-	m.want("the trade that was over", m.reach(m.ada, over, client.Rejected).Reason, "OVER_MANDATE")
+	if version == 3 {
+		m.want("the trade that was over", m.reach(m.ada, over, client.Rejected).Reason, "OVER_MANDATE")
+	} else { // It fits beside what the cycle before its own leaves open.
+		m.reach(m.ada, over, client.Settled)
+	}
 	m.left(m.bob, exchange, protocol.Limits{Cash: protocol.NoLimit, Face: 400})
 
 	m.must(m.Enact(m.ctx, m.client, protocol.SuspendVenue{Venue: exchange}))

@@ -176,7 +176,7 @@ func (c *checker) strikes(o *saved, cycle uint64) protocol.Reason {
 	switch {
 	case o.cancelled == cycle:
 		return protocol.Cancelled
-	case o.over && !c.queues():
+	case o.over && !c.Net.MeasuresOutages():
 		return protocol.OverMandate
 	case o.first < l.suspendedFrom[a.Member()] || o.first < l.suspendedFrom[b.Member()]:
 		return protocol.MemberSuspended

@@ -222,7 +222,6 @@ func (c *checker) judgeLimits(cycle uint64) {
 	for _, o := range due {
 		o.judged = true
 		if c.Net.GrantsAllowances() { // No mandate here has one.
-			o.over = true
 			buyer, seller := c.passes(o, math.MaxUint64, [2]protocol.Limits{o.buyers, o.sellers})
 			o.over = buyer || seller
 			continue
