@@ -24,7 +24,7 @@ Counting by the schedule lets failing trades pile up and settle together, even o
 
 - **A party that has room needs no allowance.** The model has both parties draw. Then one counterparty with an older mandate, even one without limits, would sink every trade of a backlog. Using room first accepts all that the model accepts, and binds nobody further.
 - **A revocation counts until the commit**, and not only until the netting. Version 3's abort for that was already there.
-- **Allowances are dealt only in a first round.** A third attempt is fitted inside the cover of the second. If a raised mandate could add trades to its book, they would be excluded though funded. Starting over for each change would let one member stall a cycle for ever, so only an ended mandate or word of an outage does that, and each can do it once.
+- **A third attempt keeps the allowances of the second.** It is fitted inside the cover of the second. If a raised mandate could add trades to its book, they would be excluded though funded. Starting over for each change would let one member stall a cycle for ever, so only an ended mandate or word of an outage does that, and each can do it once.
 - **The cap bounds all draws until the allowance lapses.** A bucket that refills would let a thief draw one more limit in every cycle of a ledger's outage, whatever the cap.
 - **The first cut waits only for the council's absence.** A shard's absence holds up no revocation, and ten hours without cuts would stop motions too.
 - **What is queued at the switch goes ahead of new trades**, as it was promised. Letting both have the room would pass the limit of a mandate that has no allowance.
@@ -32,6 +32,7 @@ Counting by the schedule lets failing trades pile up and settle together, even o
 ## What failed
 
 - We first counted a cut ahead only if it was two cycles overdue. One of last-day-without-room's four stories then still lost its trade, so a cut that waits into the next cycle counts too.
+- We first dealt allowances only in a first attempt. A cycle that became late before its second then took a fourth, which the simulation of the state machines found in five of its suites.
 - Version 3's stories, played with and without an outage, lose trades under version 4 if the venue also sends what would have been over anyway. That is the flood, and the rulebook does not promise otherwise. With those left out, 200 stories lost none.
 
 ## Results

@@ -13,7 +13,7 @@ import (
 // were over draw on their parties' allowances (package allowance), oldest first. Any that is not covered is rejected, and none is queued.
 
 // An allowanceBasis is what the log had shown when the allowances of the cycle that is being settled were dealt. That is done for each
-// attempt of the first round. Later rounds rest on the cover that the ledgers hold for its book, and so must try no more than that.
+// attempt but those of the last round, which rest on the cover that the ledgers hold for the book before, and so must try no more than that.
 type allowanceBasis struct {
 	mandates      uint64
 	configVersion uint32
@@ -23,7 +23,7 @@ type allowanceBasis struct {
 // renewBasis is called before each attempt. It reports whether the allowances must be dealt again.
 func (c *Council) renewBasis() (changed bool) {
 	s := c.settling
-	if !c.rules.GrantsAllowances() || s.round != optimistic {
+	if !c.rules.GrantsAllowances() || s.round == guaranteed {
 		return false
 	}
 	before := s.basis
@@ -120,7 +120,7 @@ func (c *Council) heedAllowances() Cause {
 	if !c.rules.GrantsAllowances() {
 		return NoCause
 	}
-	if c.disturbed() && !s.basis.disturbed && len(d.room.over) > len(d.queued) {
+	if c.disturbed() && !s.basis.disturbed && slices.ContainsFunc(d.room.over, c.mayDraw) {
 		return CauseOutage
 	}
 	if taken := c.governance.Mandates().Changes(); len(d.allowed) > 0 && (taken != s.basis.mandates || c.net.ConfigVersion != s.basis.configVersion) {
@@ -130,6 +130,12 @@ func (c *Council) heedAllowances() Cause {
 		}
 	}
 	return NoCause
+}
+
+// mayDraw reports whether the trade at a position is new, and has a party whose mandate has an allowance.
+func (c *Council) mayDraw(position uint32) bool {
+	w, mandates := c.due().waiterAt(int(position)), c.governance.Mandates()
+	return w.cycle > c.settled && mandates.Of(w.venue, w.terms.Buyer).Allowance+mandates.Of(w.venue, w.terms.Seller).Allowance > 0
 }
 
 // keepAllowances is called as the oldest cycle without a commit is committed.
