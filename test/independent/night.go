@@ -13,7 +13,7 @@ import (
 const (
 	// nightCycles is ten hours' worth, if they last five minutes.
 	nightCycles = 120
-	nightCycle = time.Second
+	nightCycle  = time.Second
 	// revokesAfter is how long a member takes to get its revocation through, once the council is back. The first cut must wait for longer.
 	revokesAfter = 2 * time.Second
 )
