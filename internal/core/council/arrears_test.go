@@ -55,6 +55,11 @@ func TestArrearsNeedWhatMakesThemSettle(t *testing.T) {
 					w.Trade("ada", "bob", "GILT", 1, 300)
 				}
 			}},
+			"a payment alone, and a free delivery": {want: 60, play: func(w *story.World) {
+				w.Deposit("ada", protocol.CashName, 40)
+				w.DatedTrade(protocol.Timing{Kind: protocol.PaymentAlone}, "ada", "bob", "GILT", 0, 100)
+				w.DatedTrade(protocol.Timing{Kind: protocol.FreeDelivery}, "ada", "bob", "GILT", 2, 0)
+			}},
 			"dated trades of three cycles, and a small deposit": {want: 295, play: func(w *story.World) {
 				for range 3 {
 					w.DatedTrade(until(cast.Today), "ada", "bob", "GILT", 1, 100)
