@@ -15,9 +15,10 @@ type fileFlags struct {
 	ignore     []string
 	expectRows int
 	expectCash string
+	lowPrices  bool
 }
 
-var fileFlagNames = []string{"ignore-columns", "expect-rows", "expect-cash"}
+var fileFlagNames = []string{"ignore-columns", "expect-rows", "expect-cash", "low-prices"}
 
 func (o *fileFlags) takeFile(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -25,6 +26,11 @@ func (o *fileFlags) takeFile(cmd *cobra.Command) {
 	flags.IntVar(&o.expectRows, "expect-rows", 0, "do nothing unless the file has so many `rows`")
 	flags.StringVar(&o.expectCash, "expect-cash", "", "do nothing unless the file's cash adds up to this `amount` of minor units")
 	annotate(cmd, aboveZero, "expect-rows")
+}
+
+// takeLowPrices is for a command that calls checkPrices.
+func (o *fileFlags) takeLowPrices(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&o.lowPrices, "low-prices", false, "send a file whose prices are near 1% of face, which is otherwise taken to be in major units")
 }
 
 // checkWhole holds a file against the control totals, and looks for a cut that those would not show.
@@ -39,9 +45,9 @@ func (o *fileFlags) checkWhole(c *caller, f *tradefile.File) error {
 	return err
 }
 
-// checkPrices is for a file whose rows are signed and sent at once. A total in minor units vouches for them.
+// checkPrices is for a file whose rows are signed and sent at once. A total does not vouch for their units, since it is added up from the same column.
 func (o *fileFlags) checkPrices(c *caller, f *tradefile.File, p purpose) error {
-	if !p.books || p.offline || o.expectCash != "" {
+	if !p.books || p.offline || o.lowPrices {
 		return nil
 	}
 	refresh := sync.OnceFunc(func() { _ = c.refresh(c.cmd.Context()) }) // If the authorities are away, nothing can be sent either.

@@ -50,6 +50,7 @@ under the same trade date.` + sideFileHelp,
 	}
 	side.nameSide(cmd)
 	side.giveTerms(cmd)
+	side.takeLowPrices(cmd)
 	cmd.Flags().Uint8Var(&side.Shape, "shape", 0, "divide the trade into so many `parts`, from 2 to 16")
 	cmd.Flags().Uint64Var(&side.Side.Tolerance, "tolerance", 0, "as the buyer, how far the seller's cash may be from yours, in minor units")
 	cmd.Flags().BoolVar(&side.Side.Hold, "hold", false, "hold the trade from its match on, before any cycle can settle it")

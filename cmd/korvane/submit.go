@@ -173,6 +173,7 @@ A row that a party has signed stays the trade that was signed, whoever submits i
 	cmd.Flags().Uint32Var((*uint32)(&named.TradeDate), "trade-date", 0, "the trade date of a venue's file that has no such column, as `YYYYMMDD`")
 	annotate(cmd, aboveZero, "trade-date")
 	named.takeFile(cmd)
+	named.takeLowPrices(cmd)
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
 		f, err := named.read(&c, args, toSubmit)
 		if err != nil {

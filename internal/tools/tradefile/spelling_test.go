@@ -150,6 +150,8 @@ func TestOneFormattedAmountPutsTheWholeFileInDoubt(t *testing.T) {
 func TestAFileThatIsNearParOnlyInMajorUnitsIsInDoubt(t *testing.T) {
 	for amounts, doubted := range map[string]bool{
 		"X,10000,9900": true, "X,10000,9900 X,5,5 X,10000,3000 unlisted,1,900 X,10000,0": true,
+		// One bond at 210, one mistyped quantity, or one row in cents clears no others.
+		"X,10000,9900 X,100,210": true, "X,10000,9900 X,1000,9900": true, "X,10000,9900 X,10000,9900 X,10000,990000": true,
 		"X,10000,990000": false, "X,10000,9900 X,10000,990000": false, "X,5,5": false, "unlisted,10000,9900": false,
 	} {
 		f, err := Parse("t", []byte(header+"20270104,A,a,b,"+strings.ReplaceAll(amounts, " ", "\n20270104,B,a,b,")), Options{})

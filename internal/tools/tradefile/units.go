@@ -54,9 +54,10 @@ func (f *File) CheckUnits() error {
 // leastFace is the face value, in major units, below which a row's price says nothing of its units.
 const leastFace = 1000
 
-// CheckPrices fails if the cash of all rows that are to be signed would be near par in major units. A file whose amounts are all whole
-// shows them in no other way. FaceValue returns that of a unit of a security, in minor units, or 0 if it is not listed.
+// CheckPrices fails if more of the rows that are to be signed would be near par in major units than can only be in minor units. A file whose
+// amounts are all whole shows them in no other way. FaceValue returns that of a unit of a security, in minor units, or 0 if it is not listed.
 func (f *File) CheckPrices(signs func(*Row) bool, majorUnit uint64, faceValue func(isin string) uint64) (doubt error) {
+	var doubtful, plain int
 	for i := range f.Rows {
 		row := &f.Rows[i]
 		if row.Fault != nil || !signs(row) || row.Cash == 0 || majorUnit == 1 {
@@ -66,12 +67,18 @@ func (f *File) CheckPrices(signs func(*Row) bool, majorUnit uint64, faceValue fu
 		price := float64(row.Cash) / face
 		switch inMajorUnits := price * float64(majorUnit); {
 		case face == 0:
-		case inMajorUnits > 2:
-			return nil
-		case doubt == nil && inMajorUnits >= 0.5 && face >= leastFace*float64(majorUnit):
-			doubt = f.Errorf(row, Cash, "%d minor units is %.2g%% of face, and no row's price is much higher. The file may be in major units, so nothing was sent. "+
-				"Write cash in minor units, such as cents. If the prices are right, give the file's total as --expect-cash", row.Cash, 100*price)
+		case inMajorUnits > 20:
+			plain++
+		case inMajorUnits >= 0.5 && inMajorUnits <= 2 && face >= leastFace*float64(majorUnit):
+			doubtful++
+			if doubt == nil {
+				doubt = f.Errorf(row, Cash, "%d minor units is %.2g%% of face, and few rows' prices or none are much higher. The file may be in major units, so nothing was sent. "+
+					"Write cash in minor units, such as cents. If the prices are right, give --low-prices", row.Cash, 100*price)
+			}
 		}
+	}
+	if doubtful <= plain {
+		return nil
 	}
 	return doubt
 }
