@@ -169,7 +169,7 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 		"isin": "XS0000000017", "quantity": "81", "cash": "8001", "currency": "USD", "shape": "3", "tolerance": "5",
 		"settlement_date": later.Format("20060102"), "last_day": later.Format("20060102"), "accept_by": later.Format(time.RFC3339), "accept_by_ms": fmt.Sprint(later.UnixMilli()),
 		"may_hold": "false", "hold": "true", "cancel": "true", "buyer_signature": forged, "seller_signature": forged,
-		"part": "1", "parts": "2", "trade_quantity": "160", "trade_cash": "16000", "urgent": "true",
+		"part": "1", "parts": "2", "trade_quantity": "160", "trade_cash": "16000", "urgent": "true", "kind": "free",
 	}) {
 		changes[name] = sheet{name: cell}
 	}
