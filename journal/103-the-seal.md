@@ -33,6 +33,16 @@ A model visited every state of eight stories, with kills and one restore to any 
 
 ## What it costs
 
+A call waits for one more block, or for two if a seal is under way. `bench/gateway -for 4s` ran the gateway with notes and this one alternately, three times each. All 15 nodes, the gateway and the load shared four cores of a busy host, so only the ratios mean much. These are medians, in ms, of a call of sides.
+
+| calls | with notes | with the seal | the SDK alone, in all six runs |
+| --- | --- | --- | --- |
+| 5 a second, of one | 80, 101, 88 | 78, 157, 83 | 61 to 118 |
+| 200 a second, of one | 106, 114, 120 | 205, 215, 236 | 101 to 112 |
+| 50 a second, of 100 | 177, 211, 184 | 254, 300, 332 | 142 to 165 |
+
+Three earlier runs with the seal gave 131 to 157, 215 to 285 and 311 to 337. So a busy gateway's call takes about twice as long. Its processor time for each instruction stayed the same under load: 86 to 96 us in calls of 100, against 98 to 102. A hold takes two seals, one for its entry and one for its try, and was not timed.
+
 While the council is away every instruction is `unknown`, even a transfer. Each seal adds about 190 bytes to the council's history.
 
 ## What is left
