@@ -6,6 +6,7 @@ import (
 	"korvane.example/korvane/internal/base/sorted"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council/allowance"
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/protocol"
 )
 
@@ -33,85 +34,36 @@ func (c *Council) renewBasis() (changed bool) {
 
 // allowances returns those of the oldest cycle without a commit. Before the first mandate, an outage holds up no venue's trade.
 func (c *Council) allowances(disturbed bool) allowance.Book {
-	if !disturbed || !c.rules.GrantsAllowances() || c.MandateLog().takenIn(c.settled+1) == 0 {
+	if !disturbed || !c.rules.GrantsAllowances() || c.mandateLog().TakenIn(c.settled+1) == 0 {
 		return c.mandates.allowances.Calm()
 	}
 	return c.mandates.allowances.Disturbed(c.away.Counts(c.settled+1), uint64(c.rules.CarryCycles)+1)
 }
 
-// An allowanceDeal is all that decides which trades the allowances cover, beside the tally.
-type allowanceDeal struct {
-	book  allowance.Book
-	terms func(allowance.ID) allowance.Mandate
-	ended endedMandates
-}
-
-func (c *Council) allowanceDeal() allowanceDeal {
-	basis, log := c.settling.basis, c.MandateLog()
-	latest := *c.governance.Mandates()
+// allowanceDeal returns what the last attempt goes by.
+func (c *Council) allowanceDeal() allowance.Deal {
+	basis := c.settling.basis
 	book := c.allowances(basis.disturbed)
 	if book.Earned() == 0 {
-		return allowanceDeal{}
+		return allowance.Deal{}
 	}
-	changed := map[allowance.ID]allowance.Mandate{}
-	for taken := log.taken; taken > basis.mandates; taken-- {
-		change := log.change(taken - 1)
-		changed[allowance.ID{Venue: change.Venue, Member: change.Member}] = allowance.Mandate{Limits: change.Before, Cap: change.CapBefore}
-	}
-	terms := func(id allowance.ID) allowance.Mandate {
-		if m, found := changed[id]; found {
-			return m
-		}
-		standing := latest.Of(id.Venue, id.Member)
-		return allowance.Mandate{Limits: standing.Limits, Cap: standing.Allowance}
-	}
-	return allowanceDeal{book: book, terms: terms, ended: c.endedMandates(basis.mandates, basis.configVersion)}
+	return book.Deal(*c.governance.Mandates(), c.mandateLog(), basis.mandates, c.endedMandates(basis.mandates, basis.configVersion))
 }
 
-// drawAllowances accepts the cycle's own trades that are over, as far as the allowances go.
-// A party that still has room for a trade uses that, and needs no allowance.
-func (d *due) drawAllowances(deal allowanceDeal) {
-	own, _ := slices.BinarySearch(d.room.over, uint32(d.carried.len()))
-	if deal.book.Earned() == 0 || own == len(d.room.over) {
+// drawAllowances accepts the cycle's own trades that are over, as far as the allowances go. It takes all that has room.
+func (d *due) drawAllowances(deal allowance.Deal, counts *exposure.Counts) {
+	own, _ := slices.BinarySearch(d.room.Over, uint32(d.carried.len()))
+	if deal.Empty() || own == len(d.room.Over) {
 		return
 	}
-	d.draws = deal.book.NewDraws()
-	x := d.room.clone()
-	needs, fitting := make([]allowance.Need, 0, 2), make([]mandateAmount, 0, 2)
-	for _, position := range d.room.over[own:] {
-		w := d.waiterAt(int(position))
-		if _, cancelled := slices.BinarySearch(d.cancelled, position); cancelled || deal.ended.stops(&w) {
-			continue
-		}
-		x.seek(w.mandates)
-		needs = needs[:0]
-		fitting = fitting[:0]
-		for member, amounts := range x.parts(&w.terms) {
-			id, account := allowance.ID{Venue: w.venue, Member: member}, &x.of(w.venue)[member]
-			if terms := deal.terms(id); account.hasRoom(amounts, lower(account.limits, terms.Limits)) {
-				fitting = append(fitting, mandateAmount{member: member, exposure: amounts})
-			} else {
-				needs = append(needs, allowance.Need{ID: id, Mandate: terms, Amounts: amounts.saturated()})
-			}
-		}
-		if d.draws.Draw(needs...) {
+	d.draws = deal.Begin(counts)
+	for _, position := range d.room.Over[own:] {
+		_, cancelled := slices.BinarySearch(d.cancelled, position)
+		if t := d.tradeAt(int(position)); !cancelled && d.draws.Accept(&t) {
 			d.allowed = append(d.allowed, position)
-			for _, f := range fitting {
-				x.accounts[w.venue][f.member].add(f.exposure)
-			}
 		}
 	}
-	d.room.over = sorted.Without(d.room.over, d.allowed)
-}
-
-// hasRoom reports whether a party's part of a trade keeps these sums within some limits. A purchase has no face amount, and only cash judges it.
-func (e exposure) hasRoom(part exposure, limits protocol.Limits) bool {
-	e.add(part)
-	return e.cash.within(limits.Cash) && (part.face == total{} || e.face.within(limits.Face))
-}
-
-func (e exposure) saturated() protocol.Limits {
-	return protocol.Limits{Cash: e.cash.saturated(), Face: e.face.saturated()}
+	d.room.Over = sorted.Without(d.room.Over, d.allowed)
 }
 
 // heedAllowances is called when both ledgers have locked. It says why the attempt may not commit after all, if it may not.
@@ -120,12 +72,12 @@ func (c *Council) heedAllowances() Cause {
 	if !c.rules.GrantsAllowances() {
 		return NoCause
 	}
-	if c.disturbed() && !s.basis.disturbed && slices.ContainsFunc(d.room.over, c.mayDraw) {
+	if c.disturbed() && !s.basis.disturbed && slices.ContainsFunc(d.room.Over, c.mayDraw) {
 		return CauseOutage
 	}
-	if taken := c.governance.Mandates().Changes(); len(d.allowed) > 0 && (taken != s.basis.mandates || c.net.ConfigVersion != s.basis.configVersion) {
-		ended := c.endedMandates(taken, c.net.ConfigVersion)
-		if slices.ContainsFunc(d.allowed, func(position uint32) bool { return ended.stops(new(d.waiterAt(int(position)))) }) {
+	if len(d.allowed) > 0 && c.mayHaveEndedMandates(s.basis.mandates, s.basis.configVersion) {
+		ended := c.endedMandates(c.governance.Mandates().Changes(), c.net.ConfigVersion)
+		if slices.ContainsFunc(d.allowed, func(position uint32) bool { return ended.Stops(new(d.tradeAt(int(position)))) }) {
 			return CauseMandate
 		}
 	}
@@ -134,8 +86,8 @@ func (c *Council) heedAllowances() Cause {
 
 // mayDraw reports whether the trade at a position is new, and has a party whose mandate has an allowance.
 func (c *Council) mayDraw(position uint32) bool {
-	w, mandates := c.due().waiterAt(int(position)), c.governance.Mandates()
-	return w.cycle > c.settled && mandates.Of(w.venue, w.terms.Buyer).Allowance+mandates.Of(w.venue, w.terms.Seller).Allowance > 0
+	t, mandates := c.due().tradeAt(int(position)), c.governance.Mandates()
+	return t.Cycle > c.settled && mandates.Of(t.Venue, t.Terms.Buyer).Allowance+mandates.Of(t.Venue, t.Terms.Seller).Allowance > 0
 }
 
 // keepAllowances is called as the oldest cycle without a commit is committed.

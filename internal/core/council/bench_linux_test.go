@@ -110,7 +110,7 @@ func (s streamedBook) stream(t *Tally) (finish func(), took time.Duration) {
 
 // open tallies the whole book, so that funds can be made to suit it.
 func (s streamedBook) open() *netting.Tally {
-	t := &Tally{cycle: 1, limits: netting.DefaultLimits(), shards: make([]inflow, s.shards)}
+	t := &Tally{cycle: 1, venues: noVenues(), limits: netting.DefaultLimits(), shards: make([]inflow, s.shards)}
 	finish, _ := s.stream(t)
 	finish()
 	return t.rows

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"math"
-	"math/bits"
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/base/wide"
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -107,37 +107,23 @@ func (s *settlement) excuses(rules *cycleRules, failed failures, roots []bool) (
 	return balances
 }
 
-// A total is a sum of amounts, which may pass 64 bits.
-type total struct{ high, low uint64 }
-
-func (t total) plus(other total) total {
-	low, carry := bits.Add64(t.low, other.low, 0)
-	return total{high: t.high + other.high + carry, low: low}
-}
-
-func (t *total) add(amount int64) { *t = t.plus(total{low: uint64(amount)}) }
-
-func (t total) less(other total) bool {
-	return t.high < other.high || t.high == other.high && t.low < other.low
-}
-
 // A standing is how an account would stand if the obligations that were excluded settled after all.
 type standing struct {
 	// balance is what it has beside the obligations that are kept. It is known only if the account is blamed.
 	balance         int64
-	credits, debits total
+	credits, debits wide.Uint
 	// forfeited is the part of the credits that its owner loses by being short of another asset:
 	// a buyer who cannot pay does not get the bonds that it has sold on.
-	forfeited total
+	forfeited wide.Uint
 }
 
 func (s *standing) short(withForfeits bool) bool {
 	has, owes := s.credits, s.debits
-	has.add(s.balance)
+	has.Add(s.balance)
 	if withForfeits {
-		owes = owes.plus(s.forfeited)
+		owes = owes.Plus(s.forfeited)
 	}
-	return has.less(owes)
+	return has.Less(owes)
 }
 
 // A failure is an obligation that the fit excluded, with its parties' shortfalls. At most one party has a shortfall.
@@ -260,9 +246,9 @@ func (fs failures) rootCauses() []bool {
 // include adds what other securities have shown of the same account. Those that know its balance agree on it.
 func (s *standing) include(other *standing) {
 	s.balance = max(s.balance, other.balance)
-	s.credits = s.credits.plus(other.credits)
-	s.debits = s.debits.plus(other.debits)
-	s.forfeited = s.forfeited.plus(other.forfeited)
+	s.credits = s.credits.Plus(other.credits)
+	s.debits = s.debits.Plus(other.debits)
+	s.forfeited = s.forfeited.Plus(other.forfeited)
 }
 
 // examine takes the failures of one security.
@@ -272,16 +258,16 @@ func (q *inquest) examine(indexes []int32) {
 		f := q.at(i)
 		// Nobody has failed a party that holds the obligation itself.
 		if f.heldBy&protocol.BuyerParty == 0 {
-			cash[f.Buyer].debits.add(f.Cash)
-			bonds[f.Buyer].credits.add(f.Quantity)
+			cash[f.Buyer].debits.Add(f.Cash)
+			bonds[f.Buyer].credits.Add(f.Quantity)
 		}
 		if f.heldBy&protocol.SellerParty == 0 {
-			cash[f.Seller].credits.add(f.Cash)
-			bonds[f.Seller].debits.add(f.Quantity)
+			cash[f.Seller].credits.Add(f.Cash)
+			bonds[f.Seller].debits.Add(f.Quantity)
 		}
 		if f.buyerShortfall > 0 {
 			cash[f.Buyer].balance = f.Cash - f.buyerShortfall
-			bonds[f.Buyer].forfeited.add(f.Quantity)
+			bonds[f.Buyer].forfeited.Add(f.Quantity)
 		}
 		if f.sellerShortfall > 0 {
 			bonds[f.Seller].balance = f.Quantity - f.sellerShortfall
@@ -292,7 +278,7 @@ func (q *inquest) examine(indexes []int32) {
 			q.roots[i] = bonds[f.Seller].short(false)
 			q.rootsIfCashIs[i] = bonds[f.Seller].short(true)
 			if q.roots[i] {
-				cash[f.Seller].forfeited.add(f.Cash)
+				cash[f.Seller].forfeited.Add(f.Cash)
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func (c *Council) conclude() []machine.Bulletin {
 	block := c.concluding
 	c.concluding = nil
 	c.commit()
-	c.mandates.endBlock(block.height, c.governance)
+	c.mandates.queues.EndBlock(block.height, c.governance)
 	c.advance() // It calls for no attempt before the ledgers have reported the commit.
 	c.succeed()
 	c.assertAfterBlock()

@@ -146,7 +146,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 		case protocol.LeftOpen:
 			c.takeOpenCount(e)
 		case protocol.Queued:
-			c.takeQueueCount(e)
+			c.mandates.queues.TakeCount(e)
 		case protocol.Receipt:
 			c.receive(e)
 		case protocol.ClosingBalances:
@@ -159,7 +159,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			requests.Apply(e)
 		}
 	}
-	c.mandates.endBlock(height, c.governance)
+	c.mandates.queues.EndBlock(height, c.governance)
 	c.advanceDrafts(height)
 	if c.settling.certified() {
 		c.concluding = &conclusion{height: height, instructions: c.issue()}

@@ -340,13 +340,12 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
 	s, end := c.settling, c.settling.cycleOutcomes
-	c.keepAllowances()
+	c.commitMandates()
 	if c.disturbed() {
 		c.records.Put(disturbedKey(c.settled+1), nil)
 		c.countDisturbed()
 	}
 	c.giveNotice()
-	c.keepPatience()
 	c.countOpen()
 	c.keepPace()
 	c.settled++
@@ -355,8 +354,6 @@ func (c *Council) commit() {
 	c.settling = nil
 	c.carried = end.carried
 	c.waiting = end.waiting
-	c.mandates.commit(c.settled, end.released, end.lent, c.net)
-	c.mandates.later = s.due.venues.later.after(c.settled + 1)
 	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting
 	c.records.Put(cycleKey(c.settled), end.summary.append(nil))

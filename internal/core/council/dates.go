@@ -1,11 +1,11 @@
 package council
 
 import (
-	"slices"
 	"sort"
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
@@ -29,7 +29,7 @@ type note struct {
 	told       outcome.State
 	toldHeldBy protocol.Party
 	anyShort   bool
-	// queued says that it waits for room under a mandate (patience.go). From version 3, wasQueued says that it has, or may have passed a queue (dequeued.go).
+	// queued says that it waits for room under a mandate (package queues). From version 3, wasQueued says that it has, or may have passed a queue.
 	queued, wasQueued bool
 	// spared is how many cycles have not counted among its tries. Once a late one has not, it holds a place of the charged party (late.go).
 	// While it is queued none has, and spared is how many have not counted towards its wait.
@@ -87,13 +87,13 @@ type dateCounts struct {
 	// rules is the configuration version of the cycle.
 	rules *cycleRules
 	// open counts the dated obligations that earlier cycles left open, and those that have been admitted since.
-	open byVenue[int64]
+	open exposure.ByVenue[int64]
 	// openInAll counts the same obligations by venue alone.
 	openInAll [protocol.MaxVenues + 1]int64
 	// fromVenues is the sum of openInAll over the venues, without what members have signed.
 	fromVenues int64
 	// lastOver has the last cycle in which the member's limit, or a total, had no room for one of its obligations. Only outlooks read it.
-	lastOver byVenue[uint64]
+	lastOver exposure.ByVenue[uint64]
 }
 
 // A timingStretch lasts until the next one's position.
@@ -101,30 +101,6 @@ type timingStretch struct {
 	position  uint32
 	due, last protocol.Date
 	mayHold   bool
-}
-
-// A byVenue has a value for each member and venue. The venue 0 stands for what members sign themselves.
-type byVenue[T any] [protocol.MaxVenues + 1][]T
-
-func (table *byVenue[T]) at(venue protocol.Venue, member protocol.Member) *T {
-	if missing := int(member) + 1 - len(table[venue]); missing > 0 {
-		table[venue] = append(table[venue], make([]T, missing)...)
-	}
-	return &table[venue][member]
-}
-
-func (table *byVenue[T]) get(venue protocol.Venue, member protocol.Member) (value T) {
-	if int(member) < len(table[venue]) {
-		value = table[venue][member]
-	}
-	return value
-}
-
-func (table byVenue[T]) clone() byVenue[T] {
-	for venue, members := range table {
-		table[venue] = slices.Clone(members)
-	}
-	return table
 }
 
 // Day returns the day of the oldest cycle without a commit. A repair of the schedule may change
@@ -159,13 +135,13 @@ func (d *dateCounts) begin(c carried, w *waiting) {
 	}
 	for _, e := range c.all() {
 		if e.dated() {
-			*d.open.at(e.venue, e.terms.Buyer)++
-			*d.open.at(e.venue, e.terms.Seller)++
+			*d.open.At(e.venue, e.terms.Buyer)++
+			*d.open.At(e.venue, e.terms.Seller)++
 		}
 	}
 	for venue, members := range w.loads {
 		for member, l := range members {
-			*d.open.at(protocol.Venue(venue), protocol.Member(member)) += l.count
+			*d.open.At(protocol.Venue(venue), protocol.Member(member)) += l.count
 		}
 	}
 	for venue, members := range d.open {
@@ -223,14 +199,14 @@ func (d *dateCounts) count(venue protocol.Venue, o *netting.Obligation) {
 
 // judge reports whether one more dated obligation of a cycle is within its parties' limits and the total. If not, it notes whom that concerns.
 func (d *dateCounts) judge(cycle uint64, venue protocol.Venue, o *netting.Obligation) (room bool) {
-	buyer, seller := *d.open.at(venue, o.Buyer), *d.open.at(venue, o.Seller)
+	buyer, seller := *d.open.At(venue, o.Buyer), *d.open.At(venue, o.Seller)
 	full := !d.totalHasRoom(venue, min(buyer, seller))
 	buyerOver, sellerOver := full || buyer >= d.rules.DatedLimit, full || seller >= d.rules.DatedLimit
 	if buyerOver {
-		*d.lastOver.at(venue, o.Buyer) = cycle
+		*d.lastOver.At(venue, o.Buyer) = cycle
 	}
 	if sellerOver {
-		*d.lastOver.at(venue, o.Seller) = cycle
+		*d.lastOver.At(venue, o.Seller) = cycle
 	}
 	return !buyerOver && !sellerOver
 }

@@ -8,7 +8,9 @@ import (
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
 	"korvane.example/korvane/internal/core/council/allowance"
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/council/queues"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/machine"
@@ -20,18 +22,15 @@ import (
 type due struct {
 	*Tally
 	strands []strand
-	room    roomAtCut
+	// room says which are over a mandate, and before version 4 which of those are queued.
+	room queues.Ruling
 	// These are the sorted positions of the obligations that are not tried, and of those among them that were cancelled.
 	struck, cancelled []uint32
 	// held has the sorted positions of those that are struck only because a party holds them.
 	held []uint32
-	// queued has those that wait for room under a mandate, and dropped those that waited for a mandate which has since ended or shrunk.
-	queued, dropped []uint32
 	// allowed has the sorted positions of those that were over a mandate, and that the allowances cover with these draws.
 	allowed []uint32
 	draws   *allowance.Draws
-	// countsForWaits says that the cycle uses up some of their patience, and hasCredit that an outage is recent.
-	countsForWaits, hasCredit bool
 	// untried is held and queued together.
 	untried []uint32
 	// conditions has those that the cycle's modifications leave, in order.
@@ -67,10 +66,8 @@ func (c *Council) dueFrom(t *Tally) *due {
 	}
 	// The last commit heeded all that was enacted up to its cut, and rejected what that barred.
 	bars, _ := barsIn(c.net, c.net.Amendments()[:s.configVersion], t.cycle)
-	return newDue(t, bars, c.nextDay(), queueing{
-		log: c.MandateLog(), outage: c.mandates.outages.before(t.cycle),
-		disturbed: s.disturbed, patience: c.patience(s.disturbed), ended: c.endedMandates(s.mandates, s.configVersion),
-	}, c.allowanceDeal())
+	news := c.mandates.queues.News(c.rules.network(), t.cycle, c.mandateLog(), s.disturbed, c.endedMandates(s.mandates, s.configVersion))
+	return newDue(t, bars, c.nextDay(), news, c.allowanceDeal())
 }
 
 // unfinished returns the oldest cycle that has an obligation without its outcome, or may have. Dated ones do not count.
@@ -81,8 +78,13 @@ func (c *Council) unfinished() uint64 {
 	return c.settled + 1
 }
 
-func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing, deal allowanceDeal) *due {
-	d := &due{Tally: t, strands: t.strands(), room: t.venues.exposures.atCut(q.log, t.venues.over), countsForWaits: !q.disturbed, hasCredit: q.patience.credit > 0, bars: bars, nextDay: nextDay}
+func newDue(t *Tally, bars lastBars, nextDay protocol.Date, news queues.News, deal allowance.Deal) *due {
+	d := &due{Tally: t, strands: t.strands(), room: queues.Ruling{Over: t.venues.over}, bars: bars, nextDay: nextDay}
+	counts := t.venues.exposures.counts
+	if frozen := t.venues.exposures.frozen; frozen != nil {
+		d.room = frozen.AtCut(t.venues.exposures.backlog, news.Log, t.venues.over)
+		counts = d.room.Counts()
+	}
 	leaves := make([]protocol.Hash, len(t.shards))
 	var notDue []intake.Ref
 	for shard, in := range t.shards {
@@ -99,18 +101,14 @@ func newDue(t *Tally, bars lastBars, nextDay protocol.Date, q queueing, deal all
 	d.withdraw(notDue)
 	slices.Sort(d.cancelled)
 	d.cancelled = slices.Compact(d.cancelled)
-	d.drawAllowances(deal)
-	if a := &t.venues.exposures.admission; a.inForce || a.drains {
-		d.sortWaiters(q)
-	} else {
-		d.sortQueues(q)
-	}
-	d.struck = union(union(d.dropped, d.cancelled), t.untried(d.room.over))
+	d.drawAllowances(deal, counts)
+	d.queues().Sort(news)
+	d.struck = union(union(d.room.Dropped, d.cancelled), t.untried(d.room.Over))
 	if bars.members != nil {
 		d.struck = d.struckOrBarred()
 	}
 	d.urgent = d.heedModifications()
-	d.untried = union(d.queued, d.held)
+	d.untried = union(d.room.Queued, d.held)
 	d.intake = protocol.NewTree(leaves)
 	d.book = t.rows.Open(d.struck).WithUrgent(d.urgent)
 	return d
@@ -168,10 +166,10 @@ func (d *due) whyStruck(position uint32) protocol.Reason {
 			return bar
 		}
 	}
-	if _, over := slices.BinarySearch(d.room.over, position); over {
+	if _, over := slices.BinarySearch(d.room.Over, position); over {
 		return protocol.OverMandate
 	}
-	if _, dropped := slices.BinarySearch(d.dropped, position); dropped {
+	if _, dropped := slices.BinarySearch(d.room.Dropped, position); dropped {
 		return protocol.OverMandate
 	}
 	if _, over := slices.BinarySearch(d.dates.overLimit, position); over {
@@ -237,7 +235,7 @@ func (r *ruling) remember() {
 func (d *due) ruleOnStruck(r *ruling, carry carrying) {
 	var held bool
 	r.hold, held = slices.BinarySearch(d.untried, uint32(r.position))
-	if d.isQueued(r.position) {
+	if d.room.IsQueued(r.position) {
 		r.State = outcome.Carried
 		r.Reason = protocol.OverMandate
 		return
@@ -318,13 +316,13 @@ func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.S
 				o.shortfall = short
 				short++
 			}
-			if o.State == outcome.Carried && d.borrows(position) {
+			if o.State == outcome.Carried && d.room.Borrows(position) {
 				o.Reason = protocol.OverMandate
 				o.HeldBy = 0
 			}
-			o.note.wasQueued = o.note.wasQueued || d.mayHavePassedQueue(position)
+			o.note.wasQueued = o.note.wasQueued || d.queues().MayHavePassedQueue(position)
 			o.remember()
-			if o.note.queued && d.room.admission.inForce {
+			if o.note.queued {
 				d.noteWait(&o)
 			}
 			visit(&o)
@@ -366,12 +364,11 @@ func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carry carrying) proto
 
 // A cycleOutcomes value is what a commit makes of all that was due.
 type cycleOutcomes struct {
-	summary  Cycle
-	carried  carried
-	waiting  waiting
-	tree     protocol.TreeHead
-	released []mandateAmount
-	lent     []mandateAmount
+	summary Cycle
+	carried carried
+	waiting waiting
+	tree    protocol.TreeHead
+	release queues.Release
 }
 
 // kept numbers the shortfalls and the untried obligations that are carried on, together in order of age, and counts them.
@@ -381,7 +378,7 @@ func (d *due) kept(shortfalls []netting.Shortfall, carry carrying) (slots, heldS
 		slot, savedFor := int32(count), d.firstCycleAt(position)
 		n := d.Tally.noteAt(position)
 		carry.apply(&n, position)
-		if !d.expired(&n, savedFor, carry) || d.isQueued(position) {
+		if !d.expired(&n, savedFor, carry) || d.room.IsQueued(position) {
 			count++
 		}
 		return slot
@@ -498,9 +495,6 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	outcome.PutOpen(records, d.cycle, append(open, c.waiting.lots.LastPages()...))
 	contents.Finish()
 	c.tree = tree.Finish(d.intake[0])
-	if !d.room.admission.drains {
-		c.released = d.room.released(c.carried, &c.waiting)
-	}
-	c.lent = d.lent()
+	c.release = d.queues().Release(func(counts *exposure.Counts) { shiftOpen(counts, &c.carried, &c.waiting, (*exposure.Sums).Subtract) })
 	return c
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"korvane.example/korvane/internal/core/council/allowance"
+	"korvane.example/korvane/internal/core/council/queues"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
@@ -59,12 +61,9 @@ func BenchmarkMandates(b *testing.B) {
 					t.Add(shard, intake.Chunk{Last: true})
 				}
 				cut := time.Now()
-				d := newDue(t, lastBars{}, 0, queueing{}, allowanceDeal{})
+				d := newDue(t, lastBars{}, 0, queues.News{}, allowance.Deal{})
 				d.hashOutcomes([]netting.Shortfall{}, carrying{})
 				b.ReportMetric(time.Since(cut).Seconds()*1000, "ms-after-cut")
-				locking := time.Now()
-				t.venues.exposures.released(carried{}, &waiting{})
-				b.ReportMetric(time.Since(locking).Seconds()*1000, "ms-while-locking")
 				b.ReportMetric(float64(tallying.Nanoseconds())/rows, "ns/row-before-cut")
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 
+	"korvane.example/korvane/internal/base/wide"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
@@ -75,10 +76,10 @@ type fundingGroup struct {
 }
 
 // A flow is what goes out of one account, and what comes in. Doubtful is what comes in besides, unless a limit rejects it.
-type flow struct{ out, in, doubtful total }
+type flow struct{ out, in, doubtful wide.Uint }
 
 func (f flow) plus(other flow) flow {
-	return flow{out: f.out.plus(other.out), in: f.in.plus(other.in), doubtful: f.doubtful.plus(other.doubtful)}
+	return flow{out: f.out.Plus(other.out), in: f.in.Plus(other.in), doubtful: f.doubtful.Plus(other.doubtful)}
 }
 
 func groupAt[K comparable](groups map[K]*fundingGroup, key K) *fundingGroup {
@@ -134,10 +135,10 @@ func (f *Funding) Add(u *Unsettled) (known bool) {
 	}
 	f.size -= len(group.flows)
 	if delivers {
-		group.flows[gives.Account.Asset()] = group.flows[gives.Account.Asset()].plus(flow{out: total{low: uint64(gives.Amount)}})
+		group.flows[gives.Account.Asset()] = group.flows[gives.Account.Asset()].plus(flow{out: wide.Of(gives.Amount)})
 	}
 	if receives {
-		group.flows[gets.Account.Asset()] = group.flows[gets.Account.Asset()].plus(flow{in: total{low: uint64(gets.Amount)}})
+		group.flows[gets.Account.Asset()] = group.flows[gets.Account.Asset()].plus(flow{in: wide.Of(gets.Amount)})
 	}
 	f.size += len(group.flows)
 	return true
@@ -159,7 +160,7 @@ func (f *Funding) Limited() bool {
 
 func (g *fundingGroup) bringsAnything() bool {
 	for _, sums := range g.flows {
-		if sums.in != (total{}) {
+		if sums.in != (wide.Uint{}) {
 			return true
 		}
 	}
@@ -259,33 +260,28 @@ type runningFlows map[protocol.Asset]flow
 
 // settle adds a day's cycles to the flows. They settle one by one, so what comes in with a later one does not fund an earlier one.
 func (r runningFlows) settle(day protocol.Date, cycles ...*fundingGroup) DayNeeds {
-	type peak struct{ needed, ifAdmitted total }
+	type peak struct{ needed, ifAdmitted wide.Uint }
 	needs, peaks := DayNeeds{Day: day}, map[protocol.Asset]peak{}
 	for _, cycle := range cycles {
 		needs.Obligations += cycle.obligations
 		for asset, sums := range cycle.flows {
 			sums = sums.plus(r[asset])
 			r[asset] = sums
-			peaks[asset] = peak{needed: peaks[asset].needed.toCover(sums.out, sums.in), ifAdmitted: peaks[asset].ifAdmitted.toCover(sums.out, sums.in.plus(sums.doubtful))}
+			peaks[asset] = peak{needed: toCover(peaks[asset].needed, sums.out, sums.in), ifAdmitted: toCover(peaks[asset].ifAdmitted, sums.out, sums.in.Plus(sums.doubtful))}
 		}
 	}
 	for _, asset := range slices.Sorted(maps.Keys(peaks)) {
 		needs.Assets = append(needs.Assets, Need{
-			Asset: asset, Out: r[asset].out.big(), In: r[asset].in.big(), Needed: peaks[asset].needed.big(), IfAdmitted: peaks[asset].ifAdmitted.big(),
+			Asset: asset, Out: r[asset].out.Big(), In: r[asset].in.Big(), Needed: peaks[asset].needed.Big(), IfAdmitted: peaks[asset].ifAdmitted.Big(),
 		})
 	}
 	return needs
 }
 
-// toCover returns the least balance, of this much or more, that pays for what goes out beside what comes in.
-func (t total) toCover(out, in total) total {
-	if t.plus(in).less(out) {
-		return out.minus(in)
+// toCover returns the least balance, of so much or more, that pays for what goes out beside what comes in.
+func toCover(least, out, in wide.Uint) wide.Uint {
+	if least.Plus(in).Less(out) {
+		return out.Minus(in)
 	}
-	return t
-}
-
-func (t total) big() *big.Int {
-	n := new(big.Int).SetUint64(t.high)
-	return n.Add(n.Lsh(n, 64), new(big.Int).SetUint64(t.low))
+	return least
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/protocol"
@@ -119,9 +120,9 @@ func TestFundingCountsWhatAnEarlyCycleHasYetToTry(t *testing.T) {
 
 // outlookWith returns a finished outlook in which the first member has one overrun.
 func outlookWith(venue protocol.Venue, over Overrun) *Outlook {
-	o := &Outlook{overMandate: new(byVenue[uint64])}
-	*o.overMandate.at(venue, 0) = over.Mandate
-	*o.dates.lastOver.at(venue, 0) = over.Dated
+	o := &Outlook{overMandate: new(exposure.ByVenue[uint64])}
+	*o.overMandate.At(venue, 0) = over.Mandate
+	*o.dates.lastOver.At(venue, 0) = over.Dated
 	return o
 }
 

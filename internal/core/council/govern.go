@@ -20,9 +20,7 @@ func (c *Council) govern(height uint64, e machine.Entry) {
 		c.reservations.RenewQuotas()
 		c.away.cut(Span{First: c.closed + 1, Last: c.governance.Closed()}, c.unfinished(), c.net)
 		c.secret = protocol.SecretOf(e.Attestation)
-		if c.net.KeepsQueues() && !c.net.KeepsOutages() && c.governance.Mandates().Changes() > 0 {
-			c.mandates.outages.cut(c.closed+1, c.governance.Closed(), c.net.CycleMS)
-		}
+		c.mandates.queues.Cut(c.closed+1, c.governance.Closed(), c.net.network(), c.governance.Mandates().Changes() > 0)
 	}
 	c.away.reschedule(c.net.network(), c.governance.Network())
 	c.net = (*latestConfig)(c.governance.Network())
@@ -109,7 +107,7 @@ func (c *Council) heedNews() {
 	s := c.settling
 	_, news := barsIn(c.net, c.net.Amendments()[s.configVersion:], c.settled+1)
 	if c.rules.MeasuresOutages() {
-		news = news || s.due != nil && (s.due.hasWaiters() || len(s.due.venues.stretches) > 0) && (c.mayHaveEndedMandates() || c.disturbed() != s.disturbed)
+		news = news || s.due != nil && (s.due.room.HasWaiters() || len(s.due.venues.stretches) > 0) && (c.mayHaveEndedMandates(s.mandates, s.configVersion) || c.disturbed() != s.disturbed)
 		s.mandates = c.governance.Mandates().Changes()
 		s.disturbed = c.disturbed()
 	}

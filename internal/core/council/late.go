@@ -101,7 +101,7 @@ type sparing struct {
 func (c *Council) carrying() carrying {
 	s := c.settling
 	carry := carrying{cycles: uint64(c.rules.CarryCycles), swept: s.sweep.settled}
-	if awaiting := c.due().awaitingQueues(s.fit.Excluded); s.late || len(awaiting) > 0 {
+	if awaiting := c.due().queues().Awaiting(s.fit.Excluded, c.due().held, c.due().struck); s.late || len(awaiting) > 0 {
 		carry.spared = c.due().spare(s.fit.Excluded, awaiting, s.late, protocol.Divide(c.rules.ObligationTotal, len(c.rules.Members), 1))
 	}
 	return carry
@@ -248,9 +248,7 @@ func (s *state) appendLateness(b []byte) []byte {
 	if s.net.SparesShrinkingBacklogs() {
 		b = wire.AppendUint(b, s.pace.growth)
 	}
-	for _, r := range s.mandates.releases {
-		b = wire.AppendUint(b, r.mandates)
-	}
+	b = s.mandates.queues.AppendWaits(b)
 	if s.settling != nil {
 		b = wire.AppendBool(b, s.settling.late)
 	}
@@ -261,7 +259,7 @@ func (s *state) appendLateness(b []byte) []byte {
 			b = append(b, byte(n.charged))
 		}
 	}
-	return s.mandates.outages.append(b)
+	return s.mandates.queues.AppendOutages(b)
 }
 
 func (s *state) readLateness(r *wire.Reader) {
@@ -273,9 +271,7 @@ func (s *state) readLateness(r *wire.Reader) {
 	if s.net.SparesShrinkingBacklogs() {
 		s.pace.growth = int(r.UpTo(maxGrowth))
 	}
-	for i := range s.mandates.releases {
-		s.mandates.releases[i].mandates = r.UpTo(s.governance.Mandates().Changes())
-	}
+	s.mandates.queues.ReadWaits(r, s.governance.Mandates().Changes())
 	if s.settling != nil {
 		s.settling.late = r.Bool()
 	}
@@ -290,5 +286,5 @@ func (s *state) readLateness(r *wire.Reader) {
 			return e
 		})
 	}
-	s.mandates.outages = readOutages(r)
+	s.mandates.queues.ReadOutages(r)
 }

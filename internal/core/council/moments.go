@@ -38,8 +38,6 @@ func (n *latestConfig) SparesShrinkingBacklogs() bool { return n.network().Spare
 func (n *latestConfig) KeepsPace() bool               { return n.network().SparesLateCycles() }
 func (n *latestConfig) KeepsDrafts() bool             { return n.network().DraftsBooks() }
 func (n *latestConfig) KeepsThrift() bool             { return n.network().BoundsNetting() }
-func (n *latestConfig) KeepsQueues() bool             { return n.network().QueuesForMandates() }
-func (n *latestConfig) ShardsCountDated() bool        { return n.network().HoldsTheMarket() }
 func (n *latestConfig) KeepsLots() bool               { return n.network().TakesTurns() }
 func (n *latestConfig) KeepsStagedLegs() bool         { return n.network().StagesLegs() }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
-	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
@@ -16,7 +15,7 @@ import (
 //
 //   - A cycle rejects nothing as short or held until its parties have had the time to fund that they would have had. An attempt
 //     that would is aborted, and the next waits until five authorities say that the time is made up.
-//   - That cycle is disturbed, as a late one is, so trades that are over a mandate wait for room (patience.go).
+//   - That cycle is disturbed, as a late one is, so it adds to the allowances (allowances.go), or in version 3 queues what is over a mandate.
 
 // An Absence is the cycles in which the service was away. Two that one obligation can have met count as one.
 type Absence struct {
@@ -185,7 +184,7 @@ func (c *Council) debt() (owed debt) {
 				owed.tries = tries
 			}
 		}
-		if endsDay && d.cycle == max(first, c.away.first) && !ends && d.venueAt(position) != 0 && !d.borrows(position) {
+		if endsDay && d.cycle == max(first, c.away.first) && !ends && d.venueAt(position) != 0 && !d.room.Borrows(position) {
 			owed.lastDay = Span{First: d.cycle, Last: d.cycle}
 		}
 	}
@@ -258,9 +257,9 @@ func (c *Council) heedOutage() Cause {
 	s, d := c.settling, c.due()
 	s.owed = c.debt()
 	switch {
-	case s.owed != debt{}, c.disturbed() && !s.disturbed && (d.rejectsForMandates() || !d.hasCredit && d.hasWaiters()):
+	case s.owed != debt{}, c.disturbed() && !s.disturbed && d.room.DependsOnOutage():
 		return CauseOutage
-	case c.mayHaveEndedMandates() && d.stoppedBy(c.endedMandates(c.governance.Mandates().Changes(), c.net.ConfigVersion)):
+	case c.mayHaveEndedMandates(s.mandates, s.configVersion) && d.queues().StoppedBy(c.endedMandates(c.governance.Mandates().Changes(), c.net.ConfigVersion)):
 		return CauseMandate
 	}
 	return NoCause
@@ -304,11 +303,11 @@ func (s *state) appendOutages(b []byte) []byte {
 	if !s.net.KeepsOutages() {
 		return b
 	}
-	b = s.mandates.patience.append(wire.AppendUint(wire.AppendUint(b, s.away.first), s.away.last))
+	b = s.mandates.queues.AppendPatience(wire.AppendUint(wire.AppendUint(b, s.away.first), s.away.last))
 	b = wire.AppendList(b, s.away.overdue, func(o overdueCuts, b []byte) []byte { return wire.AppendUint(o.append(b), o.until) })
 	b = wire.AppendInt(wire.AppendUint(b, s.served.since), s.served.ms)
-	b = wire.AppendUint(s.mandates.counts.latest.Append(b), s.mandates.counts.ordered)
-	b = s.mandates.appendBacklog(s.openCounts.append(b))
+	b = s.mandates.queues.AppendCount(b)
+	b = s.mandates.queues.AppendBacklog(s.openCounts.append(b))
 	if s.net.TimesOutages() {
 		b = wire.AppendUint(b, s.away.counted)
 	}
@@ -325,7 +324,7 @@ func (s *state) readOutages(r *wire.Reader) {
 	}
 	s.away.first = r.Uint()
 	s.away.last = r.Uint()
-	s.mandates.patience = readPatience(r)
+	s.mandates.queues.ReadPatience(r)
 	s.away.overdue = wire.List(r, 3, func(r *wire.Reader) overdueCuts {
 		return overdueCuts{
 			Span:  readSpan(r),
@@ -334,10 +333,9 @@ func (s *state) readOutages(r *wire.Reader) {
 	})
 	s.served.since = r.Uint()
 	s.served.ms = r.Int()
-	s.mandates.counts.latest = intake.ReadQueueCount(r)
-	s.mandates.counts.ordered = r.UpTo(s.mandates.counts.latest.Cycle)
+	s.mandates.queues.ReadCount(r)
 	s.openCounts = readOpenCounts(r)
-	s.mandates.readBacklog(r, s.net.Shards)
+	s.mandates.queues.ReadBacklog(r, s.net.Shards)
 	if s.net.TimesOutages() {
 		s.away.counted = r.Uint()
 	}

@@ -1,9 +1,9 @@
 package council
 
 import (
-	"math"
 	"slices"
 
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -17,15 +17,15 @@ type Outlook struct {
 	cycle     uint64
 	had       []int // by shard: how many obligations of the tally's cycle it has
 	pieces    []outlookPiece
-	// overMandate is the exposures' lastOver, without the obligations for which a commit that the council lacks may have made room.
-	overMandate *byVenue[uint64]
+	// overMandate is the counts' LastOver, without the obligations for which a commit that the council lacks may have made room.
+	overMandate *exposure.ByVenue[uint64]
 }
 
 // Outlook returns an outlook that begins where the tally is. It shares nothing that the tally will change.
 func (t *Tally) Outlook() *Outlook {
 	o := &Outlook{exposures: t.venues.exposures.clone(), dates: t.dates.dateCounts, cycle: t.cycle, had: make([]int, len(t.shards))}
-	o.dates.open = o.dates.open.clone()
-	o.dates.lastOver = o.dates.lastOver.clone()
+	o.dates.open = o.dates.open.Clone()
+	o.dates.lastOver = o.dates.lastOver.Clone()
 	if t.rows == nil {
 		o.exposures.begin(t.carried, &t.dates.waiting)
 		o.dates.begin(t.carried, &t.dates.waiting)
@@ -54,33 +54,34 @@ func (o *Outlook) Add(shard int, cycle uint64, p PackedChunk) {
 // have committed the tally's cycle. Finish reports whether it counted everything, which it cannot if a shard is ahead of the council.
 func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (_ *Exposures, complete bool) {
 	x := o.exposures
-	x.net = (*latestConfig)(net)
-	if log.taken > x.log.taken {
-		x.log = log
-	}
-	x.log.queues = log.queues // The tally may be older than the cut that showed an outage.
+	counts := x.counts
+	counts.Net = net
+	counts.Learn(log.log)
+	counts.MayKeepRefused = log.keepsOver // The tally may be older than the cut that showed an outage.
 	runs := byAge(o.pieces, len(o.had))
 	o.pieces = nil // Callers keep a finished outlook while the next one is made.
 	unknown := func(o netting.Obligation) bool { return !knowsTerms(net, o) }
 	complete = true
 	var over []uint32
 	ruled := o.cycle
-	o.overMandate = &x.lastOver
+	o.overMandate = &counts.LastOver
 	for cycle, r := range runs {
-		if r.mandates > x.log.taken || int(r.venue) > len(net.Venues) || slices.ContainsFunc(r.terms, unknown) {
+		if r.mandates > counts.Log.Taken || int(r.venue) > len(net.Venues) || slices.ContainsFunc(r.terms, unknown) {
 			complete = false
 			break
 		}
-		if cycle > ruled && ruled == o.cycle {
-			x.passCut()
+		if cycle > ruled && ruled == o.cycle && x.frozen != nil {
+			x.frozen.PassCut(x.backlog)
 		}
 		if cycle > ruled {
-			o.dates.rules = x.net.rulesOf(cycle, o.dates.rules)
+			o.dates.rules = (*latestConfig)(net).rulesOf(cycle, o.dates.rules)
 			ruled = cycle
 		}
-		if cycle > o.cycle && r.height > height && o.overMandate == &x.lastOver {
-			x.admitWaiters(nil)
-			certain := x.lastOver.clone()
+		if cycle > o.cycle && r.height > height && o.overMandate == &counts.LastOver {
+			if x.frozen != nil {
+				x.frozen.AdmitWaiters(x.backlog, nil)
+			}
+			certain := counts.LastOver.Clone()
 			o.overMandate = &certain
 		}
 		over = over[:0]
@@ -91,20 +92,13 @@ func (o *Outlook) Finish(net *protocol.Network, log MandateLog, height uint64) (
 			o.judgeDated(cycle, r, over)
 		}
 	}
-	if log.cut && ruled == o.cycle {
-		x.passCut()
+	if log.cut && ruled == o.cycle && x.frozen != nil {
+		x.frozen.PassCut(x.backlog)
 	}
-	x.admitWaiters(nil)
-	x.releaseBefore(math.MaxUint64)
+	if x.frozen != nil {
+		x.frozen.Finish(x.backlog)
+	}
 	return x, complete
-}
-
-// passCut counts what gets its room only at the cut of the tally's cycle.
-func (x *Exposures) passCut() {
-	if !x.lends() {
-		x.admitWaiters(nil)
-		*x = *x.atCut(x.log, nil).Exposures
-	}
 }
 
 // judgeDated holds a run of dated obligations against their limits, but for those at the indexes in refused.
@@ -132,5 +126,5 @@ type Overrun struct {
 
 // Overrun tells of the cycles that have no commit, once the outlook is finished. The venue 0 stands for what the member has signed.
 func (o *Outlook) Overrun(venue protocol.Venue, member protocol.Member) Overrun {
-	return Overrun{Mandate: o.overMandate.get(venue, member), Dated: o.dates.lastOver.get(venue, member)}
+	return Overrun{Mandate: o.overMandate.Get(venue, member), Dated: o.dates.lastOver.Get(venue, member)}
 }

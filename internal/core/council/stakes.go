@@ -14,7 +14,7 @@ const (
 	// backlogWait is how long a venue has to begin sending what an outage has held up.
 	backlogWait = 10 * time.Second
 	// drainCycles is how many cycles it takes to work off one that was missed, under a mandate that is 97% used.
-	drainCycles = 2 * drainTimes
+	drainCycles = 32
 )
 
 // Stakes says what a cut could cost.
@@ -40,7 +40,7 @@ func (t *Tally) Stakes() Stakes {
 	if t.dates.rules.CarryCycles == 0 && t.rows != nil && t.rows.Len() > t.carried.len() {
 		s.FirstTry = t.cycle
 	}
-	s.AnyMandate = t.venues.exposures.log.taken > 0
+	s.AnyMandate = t.venues.exposures.counts.Log.Taken > 0
 	return s
 }
 

@@ -107,7 +107,7 @@ func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
 // NewTally returns an empty tally for the oldest cycle without a commit.
 func (c *Council) NewTally() *Tally {
 	return &Tally{
-		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures(), later: c.mandates.later},
+		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures(), scan: c.mandates.queues.NewScan()},
 		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
 		history: c.records, takesTurns: c.rules.TakesTurns(), packsSnapshots: c.rules.CataloguesLots(), drafting: drafting{rules: c.rules},
 		backlog: Backlog{Opening: Opening{carried: c.carried, waiting: c.waiting}, cycle: c.settled + 1, net: c.net, rules: c.rules},
@@ -165,14 +165,12 @@ func (t *Tally) Add(shard int, p intake.Chunk) {
 // drain tallies the queued obligations, for as long as it is certain which is next and by which mandates it is judged.
 func (t *Tally) drain() {
 	for next, known := t.shards.oldest(); known; next, known = t.shards.oldest() {
-		if run := &t.shards[next].queue[0].Runs[0]; run.Mandates > t.venues.exposures.log.taken || run.Height > t.drafting.horizon() {
+		if run := &t.shards[next].queue[0].Runs[0]; run.Mandates > t.venues.exposures.counts.Log.Taken || run.Height > t.drafting.horizon() {
 			break
 		}
 		t.take(next)
 	}
-	if x := &t.venues.exposures; x.admission.pending && t.HasAllUpTo(x.admission.commit.height) && t.venues.countLater() {
-		t.venues.over = x.admitWaiters(t.venues.over)
-	}
+	t.admitWaiters()
 }
 
 // HasAllUpTo reports whether the tally has taken every obligation that was saved for its cycle up to a height.
@@ -226,7 +224,7 @@ func (t *Tally) take(shard int) {
 	t.runs[len(t.runs)-1].length += uint32(r.Count)
 	t.venues.add(t.cycle, r, terms, t.rows.Len())
 	overBefore, _ := slices.BinarySearch(t.venues.over, uint32(t.rows.Len()))
-	if t.venues.exposures.admission.drains { // What is over may yet be accepted, and must then wait for its date.
+	if t.venues.exposures.allows { // What is over may yet be accepted, and must then wait for its date.
 		overBefore = len(t.venues.over)
 	}
 	t.dates.add(t.cycle, r, terms, t.rows.Len(), t.venues.over[overBefore:])

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"testing"
 
+	"korvane.example/korvane/internal/core/council/allowance"
+	"korvane.example/korvane/internal/core/council/queues"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -63,7 +65,7 @@ func TestATallyDoesNotDependOnHowItsChunksCame(t *testing.T) {
 
 		var results [2][]any
 		for i := range results {
-			tally := &Tally{cycle: 1, limits: netting.Limits{Small: 50, Contested: 1000}, shards: make([]inflow, shards)}
+			tally := &Tally{cycle: 1, venues: noVenues(), limits: netting.Limits{Small: 50, Contested: 1000}, shards: make([]inflow, shards)}
 			left := append([]intake.Chunk(nil), contributions...)
 			for !tally.Complete() {
 				shard := dice.IntN(shards)
@@ -77,7 +79,7 @@ func TestATallyDoesNotDependOnHowItsChunksCame(t *testing.T) {
 					tally.Add(shard, first)
 				}
 			}
-			d := newDue(tally, lastBars{}, 0, queueing{}, allowanceDeal{})
+			d := newDue(tally, lastBars{}, 0, queues.News{}, allowance.Deal{})
 			for position, ref := range byAge {
 				found, _ := positionOf(d.strands, ref)
 				if d.refAt(position) != ref || int(found) != position || d.rows.Terms(position) != terms[position] {

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"korvane.example/korvane/internal/core/council/allowance"
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/council/queues"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
@@ -17,11 +20,11 @@ import (
 
 // dueOf returns cycle 1 of some shards, each of which has saved its obligations in one block.
 func dueOf(contributions ...[]netting.Obligation) *due {
-	t := &Tally{cycle: 1, history: machine.Memory{}, limits: netting.DefaultLimits(), shards: make([]inflow, len(contributions))}
+	t := &Tally{cycle: 1, venues: noVenues(), history: machine.Memory{}, limits: netting.DefaultLimits(), shards: make([]inflow, len(contributions))}
 	for shard, terms := range contributions {
 		t.Add(shard, intake.Chunk{Terms: terms, Runs: []intake.Run{{Height: uint64(shard), Count: len(terms)}}, Last: true})
 	}
-	return newDue(t, lastBars{}, 0, queueing{}, allowanceDeal{})
+	return newDue(t, lastBars{}, 0, queues.News{}, allowance.Deal{})
 }
 
 // randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many left out.
@@ -193,3 +196,5 @@ func TestRootCausesAgreeWithTheirDefinition(t *testing.T) {
 		t.Errorf("the books had only %d root causes, %d of them by forfeit, and %d knock-ons", roots, spread, knockOns)
 	}
 }
+
+func noVenues() venueTally { return venueTally{exposures: Exposures{counts: new(exposure.Counts)}} }

@@ -8,6 +8,7 @@ import (
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/lots"
@@ -28,18 +29,18 @@ const (
 // A commit replaces it, and changes nothing in it, so a tally can share it.
 type waiting struct {
 	lots  lots.Set
-	loads byVenue[load]
+	loads exposure.ByVenue[load]
 	size  int // how many obligations the lots had at the last commit
 	// deferred is how many were due and had no turn, in the last cycle to begin.
 	deferred int
 }
 
-// A load is what one member has waiting. The exposure is kept only for a venue.
+// A load is what one member has waiting. The sums are kept only for a venue.
 type load struct {
 	count int64
-	exposure
+	sums  exposure.Sums
 	// dequeued is the part of that which came from a queue.
-	dequeued exposure
+	dequeued exposure.Sums
 }
 
 // An entry is one open obligation.
@@ -68,23 +69,23 @@ func entryOf(r *lots.Row) entry {
 	return entry{ref: r.Ref, terms: r.Terms, venue: r.Venue, note: n}
 }
 
-func (w *waiting) load(x *Exposures, r *lots.Row) { w.shift(x, r, 1, (*exposure).add) }
+func (w *waiting) load(x *exposure.Counts, r *lots.Row) { w.shift(x, r, 1, (*exposure.Sums).Add) }
 
-func (w *waiting) unload(x *Exposures, r *lots.Row) { w.shift(x, r, -1, (*exposure).subtract) }
+func (w *waiting) unload(x *exposure.Counts, r *lots.Row) {
+	w.shift(x, r, -1, (*exposure.Sums).Subtract)
+}
 
-func (w *waiting) shift(x *Exposures, r *lots.Row, count int64, by func(*exposure, exposure)) {
-	venue, o := r.Venue, &r.Terms
-	w.loads.at(venue, o.Buyer).count += count
-	w.loads.at(venue, o.Seller).count += count
-	if r.WasQueued {
-		for member, amount := range x.parts(o) {
-			by(&w.loads[venue][member].dequeued, amount)
-		}
+func (w *waiting) shift(x *exposure.Counts, r *lots.Row, count int64, by func(*exposure.Sums, exposure.Sums)) {
+	w.loads.At(r.Venue, r.Terms.Buyer).count += count
+	w.loads.At(r.Venue, r.Terms.Seller).count += count
+	if r.Venue == 0 {
+		return
 	}
-	if venue != 0 {
-		cash := total{low: uint64(o.Cash)}
-		by(&w.loads[venue][o.Buyer].exposure, exposure{cash: cash})
-		by(&w.loads[venue][o.Seller].exposure, exposure{cash: cash, face: x.face(o)})
+	for member, amount := range x.Parts(&r.Terms) {
+		by(&w.loads[r.Venue][member].sums, amount)
+		if r.WasQueued {
+			by(&w.loads[r.Venue][member].dequeued, amount)
+		}
 	}
 }
 
@@ -137,8 +138,8 @@ func (b *Backlog) draw(records machine.Records) Opening {
 		return o
 	}
 	o.carried = book.after.packed
-	o.waiting.loads = o.waiting.loads.clone()
-	x := &Exposures{net: b.net}
+	o.waiting.loads = o.waiting.loads.Clone()
+	x := &exposure.Counts{Net: b.net.network()}
 	for _, e := range b.carried.all() {
 		o.waiting.load(x, new(e.row()))
 	}
@@ -189,8 +190,8 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	if d.waiting.lots.Len() == 0 || len(cancelled) == 0 && d.bars.members == nil && w.LastBefore == 0 {
 		return
 	}
-	d.waiting.loads = d.waiting.loads.clone()
-	x := &Exposures{net: d.backlog.net}
+	d.waiting.loads = d.waiting.loads.Clone()
+	x := &exposure.Counts{Net: d.backlog.net.network()}
 	var ended []lots.Endings
 	d.waiting.lots, ended = d.waiting.lots.Withdraw(d.history, w, endingBytes*d.dates.rules.BookLimit(), func(rows []lots.Row) {
 		for i := range rows {
@@ -215,8 +216,8 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 // stillWaiting returns what waits after a commit of the cycle, and puts the records of its new lots. It takes the writers of the cycle's early obligations.
 func (d *due) stillWaiting(records machine.Records, added []lots.Writer) waiting {
 	w := d.waiting
-	w.loads = w.loads.clone()
-	x := &Exposures{net: d.backlog.net}
+	w.loads = w.loads.Clone()
+	x := &exposure.Counts{Net: d.backlog.net.network()}
 	for i := range added {
 		for r := range added[i].Rows() {
 			w.load(x, r)
@@ -244,10 +245,10 @@ func (w *waiting) encode(net *latestConfig) (shared [][]byte, b []byte) {
 	for venue, members := range w.loads {
 		for member, l := range members {
 			if l.count > 0 {
-				b = l.face.append(l.cash.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(l.count)), venue), member)))
+				b = l.sums.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(l.count)), venue), member))
 			}
 			if l.count > 0 && net.KeepsOutages() {
-				b = l.dequeued.face.append(l.dequeued.cash.append(b))
+				b = l.dequeued.Append(b)
 			}
 		}
 	}
@@ -270,13 +271,11 @@ func readWaiting(r *wire.Reader, records machine.Records, net *latestConfig) (w 
 		place := int(venue)*(members+1) + int(member)
 		r.Require(place > last)
 		last = place
-		l := w.loads.at(venue, member)
+		l := w.loads.At(venue, member)
 		l.count = int64(count)
-		l.cash = readTotal(r)
-		l.face = readTotal(r)
+		l.sums = exposure.ReadSums(r)
 		if net.KeepsOutages() {
-			l.dequeued.cash = readTotal(r)
-			l.dequeued.face = readTotal(r)
+			l.dequeued = exposure.ReadSums(r)
 		}
 	}
 	return w

@@ -137,7 +137,7 @@ var plantedInVenues = []bug{
 		{"../../core/council/due.go", "kept.set(int(slots[", "e.venue = 0; kept.set(int(slots["},
 	}},
 	{"a trade judged by a later mandate", exactlyOnce, []edit{
-		{"../../core/council/exposure.go", "x.seek(r.Mandates)", ""},
+		{"../../core/council/exposure/exposure.go", "c.Seek(r.Mandates)", ""},
 	}},
 	{"a mandate that can be replayed", exactlyOnce, []edit{
 		{"../../core/governance/mandates.go", "case mandate.Number <= last.Number,", "case false,"},

@@ -55,16 +55,16 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/outage.go", "c.settled < c.away.last || ", ""},
 		},
 		"waits for room under a mandate, though no outage is recent": {
-			{"../../core/council/patience.go", "j.patience.credit == 0 && !joins", "false && !joins"},
+			{"../../core/council/queues/patience.go", "j.patience.credit == 0 && !joins", "false && !joins"},
 		},
 		"waits for room under a mandate beyond the longest wait": {
-			{"../../core/council/patience.go", ">= longestWaitMS", ">= 2*longestWaitMS"},
+			{"../../core/council/queues/patience.go", ">= longestWaitMS", ">= 2*longestWaitMS"},
 		},
 		"is rejected as over a mandate, though an outage lets it wait": {
-			{"../../core/council/patience.go", ">= longestWaitMS", ">= 0"},
+			{"../../core/council/queues/patience.go", ">= longestWaitMS", ">= 0"},
 		},
 		"waited for room under a mandate that has ended": {
-			{"../../core/council/admission.go", "|| e.net.network().KeyReplacedBetween", "|| false && e.net.network().KeyReplacedBetween"},
+			{"../../core/council/exposure/log.go", "|| e.net.KeyReplacedBetween", "|| false && e.net.KeyReplacedBetween"},
 		},
 		"was cancelled in time, and is not rejected": {
 			{"../../core/council/due.go", "positionOf(d.strands, ref); found {", "positionOf(d.strands, ref); found && false {"},
@@ -81,7 +81,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/intake/venue.go", "case bundled && !s.mandated(row):", "case false:"},
 		},
 		"are over every mandate that it had": {
-			{"../../core/council/exposure.go", "buyerOver := !bought.within(buyer.limits.Cash)", "buyerOver := false"},
+			{"../../core/council/exposure/exposure.go", ":= !buyer.HasRoom(bought, buyer.Limits),", ":= false,"},
 		},
 		"are over every mandate that it had in the cycle, with its allowance": {
 			{"../../core/council/allowance/allowance.go", "b.drawn = drawn", ""},
@@ -90,7 +90,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/allowance/allowance.go", "if b.credit <= 1 {", "if false {"},
 		},
 		"include one that is by itself over every mandate": {
-			{"../../core/council/allowance/allowance.go", "!within(n.Amounts, n.Mandate.Limits) || ", ""},
+			{"../../core/council/allowance/draws.go", " || !new(exposure.Sums).HasRoom(part, m.Limits)", ""},
 		},
 		"draw on the allowance of a mandate that has ended": {
 			{"../../core/council/allowances.go", "return CauseMandate", "return NoCause"},

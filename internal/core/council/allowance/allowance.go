@@ -11,25 +11,14 @@
 package allowance
 
 import (
-	"cmp"
 	"maps"
 	"math"
-	"math/bits"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/protocol"
 )
-
-// An ID names a member's mandates for one venue.
-type ID struct {
-	Venue  protocol.Venue
-	Member protocol.Member
-}
-
-func (id ID) compare(other ID) int {
-	return cmp.Or(cmp.Compare(id.Venue, other.Venue), cmp.Compare(id.Member, other.Member))
-}
 
 // A Book is the allowances as a commit leaves them. Its methods return new values, so a copy may be read on any goroutine.
 type Book struct {
@@ -37,7 +26,7 @@ type Book struct {
 	earned uint64
 	// credit is how many calm cycles it takes for them to lapse.
 	credit uint64
-	drawn  map[ID]protocol.Limits
+	drawn  map[exposure.ID]protocol.Limits
 }
 
 // Disturbed returns the allowances of the next cycle, if that is disturbed, counts for so many, and gives an undated obligation so many tries.
@@ -60,69 +49,18 @@ func (b Book) Calm() Book {
 // Earned returns how many times its limits a mandate without a lower cap may draw in all.
 func (b Book) Earned() uint64 { return b.earned }
 
-// A Mandate is the terms by which an allowance goes.
-type Mandate struct {
-	protocol.Limits
-	Cap uint32
-}
-
-// left returns what a mandate may still draw. An amount that passes 64 bits is given as [protocol.NoLimit].
-func (b Book) left(m Mandate, drawn protocol.Limits) protocol.Limits {
-	left := func(limit, drawn uint64) uint64 {
-		high, all := bits.Mul64(limit, min(b.earned, uint64(m.Cap)))
-		if high > 0 || all == protocol.NoLimit {
-			return protocol.NoLimit
-		}
-		return all - min(all, drawn)
-	}
-	return protocol.Limits{Cash: left(m.Cash, drawn.Cash), Face: left(m.Face, drawn.Face)}
-}
-
-// Draws is what one cycle's trades take of the allowances.
-type Draws struct {
-	book  Book
-	taken map[ID]protocol.Limits
-}
-
-// NewDraws begins a cycle's draws on its allowances.
-func (b Book) NewDraws() *Draws { return &Draws{book: b, taken: map[ID]protocol.Limits{}} }
-
-// A Need is what a trade asks of a party for which it is over.
-type Need struct {
-	ID
-	Mandate Mandate
-	Amounts protocol.Limits
-}
-
-// Draw takes what a trade needs of each party, if all can cover that, and reports whether they can.
-func (d *Draws) Draw(needs ...Need) bool {
-	for _, n := range needs {
-		if !within(n.Amounts, n.Mandate.Limits) || !within(n.Amounts, d.book.left(n.Mandate, plus(d.book.drawn[n.ID], d.taken[n.ID]))) {
-			return false
-		}
-	}
-	for _, n := range needs {
-		d.taken[n.ID] = plus(d.taken[n.ID], n.Amounts)
-	}
-	return true
-}
-
 // After returns the book with a committed cycle's draws, which may be nil.
 func (b Book) After(d *Draws) Book {
 	if d == nil || len(d.taken) == 0 {
 		return b
 	}
-	drawn := make(map[ID]protocol.Limits, len(b.drawn)+len(d.taken))
+	drawn := make(map[exposure.ID]protocol.Limits, len(b.drawn)+len(d.taken))
 	maps.Copy(drawn, b.drawn)
 	for id, amounts := range d.taken {
 		drawn[id] = plus(drawn[id], amounts)
 	}
 	b.drawn = drawn
 	return b
-}
-
-func within(amounts, limits protocol.Limits) bool {
-	return amounts.Cash <= limits.Cash && amounts.Face <= limits.Face
 }
 
 // plus stops at 2^64-1.
@@ -133,8 +71,8 @@ func plus(a, b protocol.Limits) protocol.Limits {
 // Append appends the book's encoding.
 func (b Book) Append(to []byte) []byte {
 	to = wire.AppendUint(wire.AppendUint(to, b.earned), b.credit)
-	return wire.AppendList(to, slices.SortedFunc(maps.Keys(b.drawn), ID.compare), func(id ID, to []byte) []byte {
-		return b.drawn[id].Append(wire.AppendUint(wire.AppendUint(to, id.Venue), id.Member))
+	return wire.AppendList(to, slices.SortedFunc(maps.Keys(b.drawn), exposure.ID.Compare), func(id exposure.ID, to []byte) []byte {
+		return b.drawn[id].Append(id.Append(to))
 	})
 }
 
@@ -143,15 +81,12 @@ func Read(r *wire.Reader) Book {
 	b := Book{
 		earned: r.UpTo(protocol.MaxAllowance),
 		credit: r.Uint(),
-		drawn:  map[ID]protocol.Limits{},
+		drawn:  map[exposure.ID]protocol.Limits{},
 	}
-	var last ID
-	wire.List(r, 4, func(r *wire.Reader) ID {
-		id := ID{
-			Venue:  protocol.Venue(r.UpTo(protocol.MaxVenues)),
-			Member: protocol.Member(r.Uint32()),
-		}
-		r.Require(last.compare(id) < 0)
+	var last exposure.ID
+	wire.List(r, 4, func(r *wire.Reader) exposure.ID {
+		id := exposure.ReadID(r)
+		r.Require(last.Compare(id) < 0)
 		b.drawn[id] = protocol.ReadLimits(r)
 		last = id
 		return id

@@ -1,10 +1,10 @@
-package council
+package queues
 
 import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
-	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/protocol"
 )
 
@@ -100,141 +100,108 @@ func readOutages(r *wire.Reader) outages {
 }
 
 // queuePlaces is how many trades the venues can have queued. It is all that they can save in the cycle after the longest outage.
-func queuePlaces(rules *cycleRules) protocol.Division {
+func queuePlaces(rules *protocol.Network) protocol.Division {
 	return protocol.Divide(rules.ObligationTotal, len(rules.Venues), 1).Plus(rules.CatchUpTotal())
 }
 
 // admit counts the queued obligations that have room as the cycle opens, and returns the positions of the others.
 // That room came only with the last commit, which may be long after, so a mandate that was lowered meanwhile counts.
-func (x *Exposures) admit(c carried) (over []uint32) {
-	for i, e := range c.fromVenues() {
-		if !e.queued {
+func (x *Judge) admit(b Backlog) (over []uint32) {
+	for c := range b.All() {
+		if !c.Queued {
 			continue
 		}
-		x.seek(x.log.taken - uint64(len(x.log.changes)))
-		if buyerOver, sellerOver := x.overAfterWaiting(e.venue, &e.terms, true, true); buyerOver || sellerOver {
-			over = append(over, uint32(i))
-			x.mayQueue(e.venue, &e.terms)
+		x.Seek(x.Log.Before())
+		if buyerOver, sellerOver := x.overAfterWaiting(c.Venue, &c.Terms, true, true); buyerOver || sellerOver {
+			over = append(over, c.Position)
+			x.Refuse(x.Cycle, c.Venue, &c.Terms, false, false)
 		} else {
-			x.shift(e.venue, &e.terms, (*exposure).add)
+			x.Shift(c.Venue, &c.Terms, (*exposure.Sums).Add)
 		}
 	}
 	return over
 }
 
-// mayQueue tells outlooks of an obligation for which the oldest cycle has no room.
-func (x *Exposures) mayQueue(venue protocol.Venue, o *netting.Obligation) {
-	accounts, cash := x.accounts[venue], total{low: uint64(o.Cash)}
-	accounts[o.Buyer].queue.add(exposure{cash: cash})
-	accounts[o.Seller].queue.add(exposure{cash: cash, face: x.face(o)})
-}
-
-// queueing is what the log has shown, that decides what a cycle queues.
-type queueing struct {
-	log MandateLog
-	// outage is for version 2, and is as of the cut.
-	outage outage
-	// These are for later versions, and are as of the attempt.
-	disturbed bool
-	patience  patience
-	ended     endedMandates
-}
-
 // A queueJudge rules on one cycle's queues.
 type queueJudge struct {
-	*due
+	book   Book
+	rules  *protocol.Network
 	outage outage
 	// x has the limits as the cycle opened, and given has the lowest that each member gave in it.
-	x     *Exposures
-	given map[mandateID]protocol.Limits
+	x     *exposure.Counts
+	given map[exposure.ID]protocol.Limits
 	// hadQueue marks the parties to what was queued as it opened.
-	hadQueue byVenue[bool]
+	hadQueue exposure.ByVenue[bool]
 }
 
-// sortQueues finds which obligations the cycle queues, and which it rejects though they had found room.
-func (d *due) sortQueues(q queueing) {
-	if !q.outage.lingers(d.cycle) {
+// sortQueues is Sort before version 3.
+func (r Reading) sortQueues(news News) {
+	cycle := r.judge.Cycle
+	if !news.outage.lingers(cycle) {
 		return
 	}
-	j := queueJudge{due: d, outage: q.outage, x: d.venues.exposures.clone(), given: map[mandateID]protocol.Limits{}}
-	j.x.seek(q.log.taken - uint64(len(q.log.changes)))
-	for _, change := range q.log.changes {
-		id, limits := mandateID{venue: change.Venue, member: change.Member}, change.After
-		if earlier, found := j.given[id]; found {
-			limits = lower(limits, earlier)
+	j := queueJudge{book: r.book, rules: r.judge.admission.rules, outage: news.outage, x: r.judge.Counts.Clone(), given: map[exposure.ID]protocol.Limits{}}
+	j.x.Seek(news.Log.Before())
+	for _, change := range news.Log.Changes {
+		limits := change.After
+		if earlier, found := j.given[change.ID()]; found {
+			limits = exposure.Lower(limits, earlier)
 		}
-		if change.cycle == d.cycle {
-			j.given[id] = limits
+		if change.Cycle == cycle {
+			j.given[change.ID()] = limits
 		}
 	}
-	for position := range d.carried.len() {
-		if !d.carried.note(position).queued {
+	for position := range r.book.Carried() {
+		if !r.book.WasQueued(position) {
 			continue
 		}
-		terms, venue := d.rows.Terms(position), d.carried.venue(position)
-		*j.hadQueue.at(venue, terms.Buyer) = true
-		*j.hadQueue.at(venue, terms.Seller) = true
-		if j.hopeless(position, venue, &terms) {
-			d.dropped = append(d.dropped, uint32(position))
+		t := r.book.TradeAt(position)
+		*j.hadQueue.At(t.Venue, t.Terms.Buyer) = true
+		*j.hadQueue.At(t.Venue, t.Terms.Seller) = true
+		if j.hopeless(position, &t) {
+			r.Dropped = append(r.Dropped, uint32(position))
 		}
 	}
-	places := queuePlaces(d.dates.rules)
+	places := queuePlaces(j.rules)
 	var taken [protocol.MaxVenues + 1]int64
-	for _, position := range d.venues.over {
-		if venue := d.venueAt(int(position)); places.Room(int64(len(d.queued)), taken[venue]) > 0 && j.mayWait(int(position), venue) {
-			d.queued = append(d.queued, position)
-			taken[venue]++
+	for _, position := range r.Over {
+		if t := r.book.TradeAt(int(position)); places.Room(int64(len(r.Queued)), taken[t.Venue]) > 0 && j.mayWait(int(position), &t) {
+			r.Queued = append(r.Queued, position)
+			taken[t.Venue]++
 		}
 	}
 }
 
 // mayWait rules on an obligation that is over a mandate.
-func (j *queueJudge) mayWait(position int, venue protocol.Venue) bool {
-	o := j.outage
-	n, terms := j.Tally.noteAt(position), j.rows.Terms(position)
+func (j *queueJudge) mayWait(position int, t *exposure.Trade) bool {
+	o, cycle := j.outage, j.x.Cycle
 	switch {
-	case j.endsAnyway(position), j.hopeless(position, venue, &terms):
+	case j.book.EndsAnyway(position), j.hopeless(position, t):
 		return false
-	case n.queued:
-		return j.cycle < j.carried.ref(position).Cycle+o.patience
-	case j.hadQueue.get(venue, terms.Buyer) || j.hadQueue.get(venue, terms.Seller):
-		return j.cycle <= o.last+drainTimes*o.patience
+	case j.book.WasQueued(position):
+		return cycle < t.Cycle+o.patience
+	case j.hadQueue.Get(t.Venue, t.Terms.Buyer) || j.hadQueue.Get(t.Venue, t.Terms.Seller):
+		return cycle <= o.last+drainTimes*o.patience
 	}
-	return j.cycle <= o.last+o.patience
+	return cycle <= o.last+o.patience
 }
 
 // hopeless reports whether a mandate has ended, or has no room for an obligation beside only those that wait for their dates.
-func (j *queueJudge) hopeless(position int, venue protocol.Venue, terms *netting.Obligation) bool {
-	rules := j.dates.rules
-	savedIn := rules.ConfigVersion
-	if position < j.carried.len() {
-		savedIn = rules.network().ConfigVersionOf(j.carried.ref(position).Cycle)
+func (j *queueJudge) hopeless(position int, t *exposure.Trade) bool {
+	savedIn := j.rules.ConfigVersion
+	if position < j.book.Carried() {
+		savedIn = j.rules.ConfigVersionOf(t.Cycle)
 	}
-	buyerOver, sellerOver := j.x.passes(terms, func(member protocol.Member) (standing exposure, limits protocol.Limits) {
-		if rules.network().KeyReplaced(member, savedIn) {
-			return standing, limits
+	buyerOver, sellerOver := j.x.Passes(&t.Terms, func(member protocol.Member) (exposure.Sums, protocol.Limits) {
+		if j.rules.KeyReplaced(member, savedIn) {
+			return exposure.Sums{}, protocol.Limits{}
 		}
-		limits, changed := j.given[mandateID{venue: venue, member: member}]
+		id := exposure.ID{Venue: t.Venue, Member: member}
+		limits, changed := j.given[id]
 		if !changed {
-			limits = j.x.of(venue)[member].limits
+			limits = j.x.Of(t.Venue)[member].Limits
 		}
-		if j.waiting.deferred == 0 { // Otherwise some of the load only waits for its turn.
-			standing = j.waiting.loads.get(venue, member).exposure
-		}
-		return standing, limits
+		return j.book.Waiting(id), limits
 	})
 	return buyerOver || sellerOver
-}
-
-// endsAnyway reports whether the obligation at a position is cancelled, is barred, or is at the end of its last day.
-func (d *due) endsAnyway(position int) bool {
-	n := d.Tally.noteAt(position)
-	_, cancelled := slices.BinarySearch(d.cancelled, uint32(position))
-	return cancelled || d.bars.members != nil && d.barOf(position) != protocol.OK || n.dated() && n.last < d.nextDay
-}
-
-// isQueued reports whether the cycle queues the obligation at a position.
-func (d *due) isQueued(position int) bool {
-	_, queued := slices.BinarySearch(d.queued, uint32(position))
-	return queued
 }
