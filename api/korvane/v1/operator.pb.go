@@ -1409,7 +1409,11 @@ type ShortAccount struct {
 	// It was short only because others did not pay or deliver to the member.
 	KnockOn bool `protobuf:"varint,6,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
 	// This is an earlier cycle than was asked for if that obligation is dated, and has failed unchanged since.
-	LackedCycle   uint64 `protobuf:"varint,7,opt,name=lacked_cycle,json=lackedCycle,proto3" json:"lacked_cycle,omitempty"`
+	LackedCycle uint64 `protobuf:"varint,7,opt,name=lacked_cycle,json=lackedCycle,proto3" json:"lacked_cycle,omitempty"`
+	// It is never set. Read Unfunded instead.
+	//
+	// Deprecated: Marked as deprecated in korvane/v1/operator.proto.
+	LackedForAll  uint64 `protobuf:"varint,8,opt,name=lacked_for_all,json=lackedForAll,proto3" json:"lacked_for_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1489,6 +1493,14 @@ func (x *ShortAccount) GetKnockOn() bool {
 func (x *ShortAccount) GetLackedCycle() uint64 {
 	if x != nil {
 		return x.LackedCycle
+	}
+	return 0
+}
+
+// Deprecated: Marked as deprecated in korvane/v1/operator.proto.
+func (x *ShortAccount) GetLackedForAll() uint64 {
+	if x != nil {
+		return x.LackedForAll
 	}
 	return 0
 }
@@ -1735,7 +1747,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"d\n" +
 	"\x16ListShortfallsResponse\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.korvane.v1.ShortAccountR\baccounts\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x04R\x05total\"\xde\x01\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\"\xf2\x01\n" +
 	"\fShortAccount\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
@@ -1743,7 +1755,8 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\acarried\x18\x04 \x01(\x04R\acarried\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\x04R\brejected\x12\x19\n" +
 	"\bknock_on\x18\x06 \x01(\bR\aknockOn\x12!\n" +
-	"\flacked_cycle\x18\a \x01(\x04R\vlackedCycleJ\x04\b\b\x10\tR\x0elacked_for_all\"\xb8\x01\n" +
+	"\flacked_cycle\x18\a \x01(\x04R\vlackedCycle\x12(\n" +
+	"\x0elacked_for_all\x18\b \x01(\x04B\x02\x18\x01R\flackedForAll\"\xb8\x01\n" +
 	"\x15FindObligationRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
 	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\x12)\n" +
