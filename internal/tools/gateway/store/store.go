@@ -67,6 +67,8 @@ type Store struct {
 	closed    chan struct{}
 	// failed says that a commit has failed since [Store.Check] last saw one succeed.
 	failed atomic.Bool
+	// checkpointDue belongs to the writer.
+	checkpointDue bool
 }
 
 type change struct {
@@ -120,7 +122,8 @@ func Open(dir string) (_ *Store, err error) {
 	if err := s.commit([]change{{apply: (*Tx).prepareSchema}}); err != nil {
 		return nil, err
 	}
-	_ = s.countOpening() // A folder on a full disk can still be read.
+	s.watchWAL()
+	_ = s.checkpoint() // A folder on a full disk can still be read.
 	for range readers {
 		reader, err := connect(path, s.finder)
 		if err != nil {
@@ -295,6 +298,9 @@ func (s *Store) write() {
 		}
 		batch = nil
 		due = nil
+		if s.checkpointDue {
+			_ = s.checkpoint() // The log keeps it all until the next.
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // SQLite applies whatever write-ahead log lies beside a database. If a backup is copied over a crashed gateway's folder and the crash's
 // log stays, that damages the backup. Two things prevent it. A closed folder keeps an empty log, which a whole copy puts in the other's place.
-// And the database counts the times that it has been opened, as does a file beside it, so that an older one can be told.
+// And the database counts its openings and its checkpoints, as does a file beside it, so that an older one can be told.
 
 const (
 	openingsFile = "openings"
@@ -24,6 +24,8 @@ const (
 	openingsOffset = 68
 	// walLimit is the size to which a log is cut back. Without a limit, SQLite would not empty the log that it keeps.
 	walLimit = 64 << 20
+	// A log of checkpointPages gets a checkpoint. If readers keep it from beginning anew, it gets another with each retryPages more.
+	checkpointPages, retryPages = 1000, 250
 )
 
 func keepWAL(conn *sqlite3.Conn) error {
@@ -63,19 +65,30 @@ func checkWAL(dir string) error {
 	return os.RemoveAll(filepath.Join(dir, openingsFile))
 }
 
-// countOpening raises the count, and notes beside the database what has reached that file itself.
-func (s *Store) countOpening() error {
-	raise := func(tx *Tx) {
-		var count uint64
+// watchWAL takes the place of SQLite's own checkpoints, which would not be counted.
+func (s *Store) watchWAL() {
+	var before int
+	s.writer.conn.WALHook(func(_ *sqlite3.Conn, _ string, pages int) error {
+		s.checkpointDue = pages >= checkpointPages && pages/retryPages != before/retryPages
+		before = pages
+		return nil
+	})
+}
+
+// checkpoint raises the count and moves the log into the database. If all of it has moved, and so is synced, it notes the count beside that.
+func (s *Store) checkpoint() error {
+	var count uint64
+	unraised := s.commit([]change{{apply: func(tx *Tx) {
 		tx.get("PRAGMA application_id", nil, &count)
-		tx.setPragma("application_id", count+1)
+		count++
+		tx.setPragma("application_id", count)
+	}}})
+	s.checkpointDue = false
+	pages, moved, err := s.writer.conn.WALCheckpoint("main", sqlite3.CHECKPOINT_PASSIVE)
+	if err := errors.Join(unraised, err); err != nil || moved < pages {
+		return err
 	}
-	note := func(tx *Tx) {
-		count, err := countAt(filepath.Join(s.finder.dir, fileName), openingsOffset)
-		if err == nil {
-			err = disk.WriteFile(filepath.Join(s.finder.dir, openingsFile), binary.BigEndian.AppendUint32(nil, count))
-		}
-		tx.err = errors.Join(tx.err, err)
-	}
-	return errors.Join(s.commit([]change{{apply: raise}}), s.writer.conn.Exec("PRAGMA wal_checkpoint(PASSIVE)"), s.commit([]change{{apply: note}}))
+	return s.commit([]change{{apply: func(tx *Tx) {
+		tx.err = errors.Join(tx.err, disk.WriteFile(filepath.Join(s.finder.dir, openingsFile), binary.BigEndian.AppendUint32(nil, uint32(count))))
+	}}})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,5 +49,30 @@ func TestABackupThatIsCopiedOverACrashIsNotDamaged(t *testing.T) {
 				t.Errorf("it lacks %d of the backup's references, and %d of the crash's", old, later)
 			}
 		})
+	}
+}
+
+// SQLite's own backup is one file. The log of a later crash has only some of what has changed since, and that may include the latest seal.
+func TestABackupFromBeforeACheckpointIsNotOpenedBesideALaterLog(t *testing.T) {
+	live, backup, crashed := filepath.Join(t.TempDir(), "live"), filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "crashed")
+	s := open(t, live)
+	defer s.Close()
+	copyFiles(t, backup, live, fileName)
+	for _, size := range []int{5 << 20, 1, 2} { // The first brings a checkpoint, and the others begin the next log.
+		_, err := Update(t.Context(), s, func(tx *Tx) bool {
+			tx.run("REPLACE INTO settings VALUES (?, ?)", fmt.Sprint("filler", size), make([]byte, size))
+			return true
+		})
+		check(t, err)
+	}
+	copyFiles(t, crashed, live, fileName, fileName+"-wal", openingsFile)
+	whole, err := Open(crashed)
+	check(t, err)
+	check(t, whole.Close())
+
+	copyFiles(t, crashed, live, fileName+"-wal", openingsFile)
+	copyFiles(t, crashed, backup, fileName)
+	if _, err := Open(crashed); err == nil || !strings.Contains(err.Error(), fileName+"-wal") {
+		t.Fatalf("it opens with the error %v", err)
 	}
 }
