@@ -69,7 +69,7 @@ func (r *roll) wantNoLinkAfterTheSwitch() {
 	r.Configure(straggler, localnet.NodeOptions{Binary: r.old})
 	must(r.t, r.StartNode(straggler))
 	r.awaitLog(r.LogPath(1), outdated)
-	r.wantUnheard(1, straggler)
+	r.wantUnheard(straggler, 1)
 }
 
 func startOutdated(t *testing.T, version int) *roll {
@@ -106,14 +106,17 @@ func (r *roll) wantNoLinkWithItsGroup(id protocol.NodeID) {
 	r.wantUnheard(id, others...)
 }
 
-// wantUnheard waits until a node has heard none of some others for three seconds, in which they dial it many times.
+// wantUnheard fails if a node that has just started hears any of some others within three seconds, in which they dial it many times.
 func (r *roll) wantUnheard(id protocol.NodeID, others ...protocol.NodeID) {
 	for quiet := 0; quiet < 60; must(r.t, idle.For(r.ctx, 50*time.Millisecond)) {
 		info, err := r.sdk.UnconfirmedInfo(r.ctx, id)
+		if err != nil {
+			continue
+		}
 		quiet++
 		for _, peer := range others {
-			if err != nil || info.Hears[peer] {
-				quiet = 0
+			if info.Hears[peer] {
+				r.t.Fatalf("%v is linked with %v", id, peer)
 			}
 		}
 	}

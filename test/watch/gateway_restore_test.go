@@ -261,6 +261,11 @@ func aWordThatWasOverStaysSo(m market) {
 		desk.instruct("c5", "side", m.deal("c5", "1.00"), "saved UNMATCHED")
 	})
 	buyer.replay(day)
+	for id, want := range map[string]string{"c1": "buyer", "c2": "", "c3": "buyer", "c4": ""} {
+		if s := buyer.statusOf(id); s.OnHoldBy != want || strings.Contains(s.Why, "cancel") {
+			m.t.Errorf("the trade %s is %v", id, s)
+		}
+	}
 }
 
 func mandatesThatWereOverStaySo(m market) {

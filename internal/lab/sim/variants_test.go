@@ -41,7 +41,10 @@ func TestSeedsWithVenuesAndPeeledBooks(t *testing.T) {
 }
 
 func TestSeedsWithVenues(t *testing.T) {
-	runSeeds(t, Simulator{Governed: true, Venues: true}, []string{"obligation over_mandate", "obligation venue_suspended", "mandate ended by a new key", "rebuilt from a peer"})
+	runSeeds(t, Simulator{Governed: true, Venues: true}, []string{
+		"obligation over_mandate", "obligation venue_suspended", "answer NO_MANDATE", "answer VENUE_SUSPENDED", "bundle by a replaced key",
+		"old mandate replayed", "mandate ended by a new key", "rebuilt from a peer",
+	})
 }
 
 func TestSeedsWithVenuesInVersionThree(t *testing.T) {

@@ -13,7 +13,7 @@ func (w *world) counterfoil(g protocol.Group, height uint64) protocol.Counterfoi
 	w.Helper()
 	guard := w.nodes[g.Node(0)].guard
 	cover := guard.Cover
-	if !guard.StartChecked() { // A council that has started out of reach confirms only ballots, decrees and seals.
+	if g == council && !guard.StartChecked() { // A council that has started out of reach confirms only ballots, decrees and seals.
 		cover = guard.CoverUnchecked
 	}
 	w.grow(height, seats(g)...)

@@ -505,8 +505,10 @@ func TestATradeThatAQueueLetsInCostsNoLaterOne(t *testing.T) {
 
 func TestATradeThatIsSavedWhileACutIsHeldKeepsItsTime(t *testing.T) {
 	for _, seed := range []uint64{56, 2150} {
-		if _, faults := playTwice(t, 3, seed, twists["the end of a last day"]); len(faults) > 0 {
-			t.Error(faults)
+		for _, version := range []int{3, protocol.Version} {
+			if _, faults := playTwice(t, version, seed, twists["the end of a last day"]); len(faults) > 0 {
+				t.Error(version, faults)
+			}
 		}
 	}
 }
