@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -128,14 +129,20 @@ func (r *run) enact(ctx context.Context, dice *rand.Rand, changes ...change) {
 	r.readMotions(ctx, groups[council])
 }
 
-// switchVersion takes a network from the first protocol version to the second, and leaves nobody behind. Until the
+// lastRelease is the protocol version from which a running network next switches.
+const lastRelease = 3
+
+// latestVersion returns the protocol version of the latest amendment that the run has heard of.
+func (r *run) latestVersion() uint64 { return r.known().protocolVersion(math.MaxUint64) }
+
+// switchVersion takes a network from its first protocol version to the next, and leaves nobody behind. Until the
 // log has the approvals they are only with the authorities that have heard them, so operators give them again.
 func (r *run) switchVersion(dice *rand.Rand) {
 	if !sleep(r.ctx, upTo(dice, 3*cycle)) || r.switched.Swap(true) {
 		return
 	}
 	five := some(dice, groups[council], 5)
-	m := r.motion(five[0], time.Hour, change{kind: setVersion, name: string(enc{}.uint(2).uint(0))})
+	m := r.motion(five[0], time.Hour, change{kind: setVersion, name: string(enc{}.uint(r.net.Version + 1).uint(0))})
 	for turn := 0; r.known().enacting(r.net.motionDigest(m)) == nil && sleep(r.ctx, cycle/10); turn++ {
 		if turn%30 == 0 {
 			r.approve(r.ctx, m, five)

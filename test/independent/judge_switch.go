@@ -9,7 +9,7 @@ import (
 // versionSwitch holds what nodes say of protocol versions against the approvals of a switch, and its cut.
 // That nothing is lost across it is for all the other rules.
 func (j *judge) versionSwitch() {
-	if j.net.Version != 1 {
+	if j.net.Version > lastRelease {
 		return
 	}
 	approvers, fifth := map[int]bool{}, int64(0)
@@ -22,7 +22,7 @@ func (j *judge) versionSwitch() {
 	}
 	last := j.net.protocolVersion(j.net.latest().since)
 	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
-		j.hold(switchWaits, "no node closes its folder to the first release before five approvals", x.r.ReadyVersion <= 1 || len(approvers) >= 5 && fifth <= x.Got, x.entry, x.r)
+		j.hold(switchWaits, "no node closes its folder to the earlier release before five approvals", uint64(x.r.ReadyVersion) <= j.net.Version || len(approvers) >= 5 && fifth <= x.Got, x.entry, x.r)
 		j.hold(switchWaits, "no node is at a version before the cut that enacts it",
 			j.quiet == 0 || uint64(x.r.ProtocolVersion) <= j.net.protocolVersion(j.net.open(x.Got)), x.entry, x.r)
 		if j.atRest(x.entry) && x.r.Signing {

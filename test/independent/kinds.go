@@ -106,7 +106,7 @@ func (r *run) tradeOneWay(dice *rand.Rand, twist int) {
 	kinds := some(dice, kindsByNumber[1:], 2)
 	o := r.oneWay(sale, kinds[0])
 	send := func(rows ...*pb.Obligation) func() { return func() { r.submit(rich[1], rows...) } }
-	if r.firstVersion {
+	if r.latestVersion() < 4 {
 		send(o, r.side(o, buyer))()
 		return
 	}

@@ -25,7 +25,7 @@ func main() {
 	flag.DurationVar(&cycle, "cycle", cycle, "time between cut-offs; the faults last longer with it")
 	flag.IntVar(&s.days, "days", 2*fewestDays, "how many days pass with -play days")
 	flag.StringVar(&s.dir, "dir", "", "new folder for the record and the nodes' logs (default: a temporary one)")
-	flag.BoolVar(&s.firstVersion, "switch", false, "start the market at protocol version 1, and switch to version 2 amid the faults")
+	flag.IntVar(&s.switchesFrom, "switch", 0, "start the market at this protocol `version`, 1 or 3, and switch to the next amid the faults")
 	flag.BoolVar(&s.drafts, "drafts", false, "run nodes that draft every book, however small, and prune their logs within seconds")
 	workers := flag.Int("workers", 0, "workers at each authority: 0, 1 or 2")
 	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that the market's day ends after so long; there is then no SDK, audit or handover")
@@ -41,7 +41,7 @@ func main() {
 	for node := range s.workers {
 		s.workers[node] = *workers
 	}
-	s.marksSides = !s.firstVersion
+	s.marksSides = s.switchesFrom != 1
 	err := s.deal(*only)
 	if *midnight != 0 {
 		endDayIn(*midnight)
@@ -53,10 +53,10 @@ func main() {
 			err = errors.New("-midnight is only for the market")
 		}
 	}
-	if s.firstVersion {
+	if s.switchesFrom != 0 {
 		s.agenda = append(slices.Clone(agenda), (*run).switchVersion)
-		if s.scene != market {
-			err = errors.New("-switch is only for the market")
+		if s.scene != market || s.switchesFrom != 1 && s.switchesFrom != lastRelease {
+			err = errors.New("-switch is only for the market, and takes 1 or 3")
 		}
 	}
 	flag.Visit(func(f *flag.Flag) {

@@ -64,8 +64,8 @@ type settings struct {
 	agenda []func(*run, *rand.Rand)
 	// standsBy has the council processes of authorities with workers offer the shards too.
 	standsBy bool
-	// firstVersion has the network start with the first protocol version.
-	firstVersion bool
+	// switchesFrom is the earlier protocol version that the network starts with, if any. It switches to the next.
+	switchesFrom int
 	// marksSides adds sides that carry a hold. Simulated runs have none, since the seeds that find old bugs depend on the load.
 	marksSides bool
 	// drafts has real processes draft every book, however small.
@@ -171,8 +171,8 @@ func play(ctx context.Context, s settings) (err error) {
 	default:
 		return fmt.Errorf("there is nothing to play by the name %q", s.scene)
 	}
-	if s.firstVersion {
-		g.Version = protocol.FirstVersion
+	if s.switchesFrom != 0 {
+		g.Version = s.switchesFrom
 	}
 	if s.drafts {
 		nodes = shortLog

@@ -69,10 +69,14 @@ func draw(seed uint64) (s settings, start time.Time) {
 		s.faults, s.workers, s.standsBy = []fault{f}, [7]int{1, 1, 1, 1, 1, 1, 1}, f.name == workersLost
 	}
 	s.agenda = append([]func(*run, *rand.Rand){}, some(dice, agenda, dice.IntN(3)/2)...)
-	if s.firstVersion = dice.IntN(5) == 0; s.firstVersion {
+	if dice.IntN(5) == 0 {
+		s.switchesFrom = 1
+		if seed >= 1e6 && seed%3 != 0 { // The seeds that find old bugs stay as they were.
+			s.switchesFrom = lastRelease
+		}
 		s.agenda = append(s.agenda, (*run).switchVersion)
 	}
-	if endsInDisaster(seed) && !s.firstVersion {
+	if endsInDisaster(seed) && s.switchesFrom == 0 {
 		s.scene = disaster
 	}
 	return s, start
@@ -114,7 +118,7 @@ func (r *run) simulate(g *protocol.Genesis, options *localnet.Options) {
 // deals reports whether a seed has a fault with some text in its name. A run of days, or one with a disaster, has that for its name.
 func deals(seed uint64, text string) bool {
 	s, _ := draw(seed)
-	return strings.Contains(s.scene, text) || text == disaster && s.scene == days && endsInDisaster(seed) || slices.ContainsFunc(s.faults, func(f fault) bool { return strings.Contains(f.name, text) })
+	return strings.Contains(s.scene, text) || text == "switch" && s.switchesFrom == lastRelease || text == disaster && s.scene == days && endsInDisaster(seed) || slices.ContainsFunc(s.faults, func(f fault) bool { return strings.Contains(f.name, text) })
 }
 
 // onDisk returns where package vfs finds a process's data folder.

@@ -44,11 +44,12 @@ func (r *run) offer(mandates ...*pb.Mandate) bool {
 
 // nextMandate signs a member's next mandate. Only one actor changes each.
 func (r *run) nextMandate(member, venue string, cashLimit, faceLimit uint64) *pb.Mandate {
+	version := r.latestVersion()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	number := uint64(len(r.mandates[mandateID{member: member, venue: venue}])) + 1
 	m := &pb.Mandate{Member: member, Venue: venue, Number: number, Revoke: cashLimit == 0, CashLimit: cashLimit, FaceLimit: faceLimit}
-	if r.net.Version >= 4 && !m.Revoke && number%5 != 4 { // The others are as an earlier release signs them.
+	if version >= 4 && !m.Revoke && number%5 != 4 { // The others are as an earlier release signs them.
 		m.Allowance, m.DecidedAtMs = [...]uint32{1, maxAllowance, 2, maxAllowance}[number%5], uint64(now()/1000)
 	}
 	return r.signMandate(m)
