@@ -416,3 +416,42 @@ From version 4 mandates have [allowances](../102-allowances.md), and nothing new
 - Two tests of intake give their mandates an allowance, and want what they did. A case of `TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp` wanted no wait early in a day, and now wants the 10 s for revocations.
 - The judge lets an open amount pass the limit by one limit for each disturbed cycle, if the mandate has an allowance.
 - `TestTheAgeOfAMandateOutlastsARestart` went with the file that it tested. The test of outage-revocation-ends-later-mandate is unwrapped, and no longer waits for that file.
+
+## The second reading of the changes since 68e3ceba
+
+A model that wrote none of the code read every removed or changed line of the tests, of test/independent, of the commands' scripts, and of the harness and the checker.
+It found no fault test whose seed, timing or limit was changed to make it pass, no new skip, and no changed fixture. Its verdicts are by reading, and it ran each test that it changed.
+
+| change | listed above? | as strict? |
+| --- | --- | --- |
+| `AcctOwnrTxId`, `hurry`, `TestAnAuthoritySaysInAdvance…`, `TestTheCouncilHoldsNoCallback` | yes | Yes. `hurry` opens the same nodes, and keeps its 15 one-way delays. |
+| The held cut and the time of finality, pinned to version 3 | yes | Yes. Each has a twin under version 4. |
+| `TestBrokenCallsPanic`, `TestChangingAnyTermIsAConflict`, `checkFairToOthers` | yes | Yes. No sale is excused. |
+| The helper `counterfoil` takes a ballot's | yes | **No.** It did so for a ledger too, which must never wait. It now does so only for the council. |
+| `TestACouncilThatHasGoneBack…` | in part | Stricter while the ledgers are away. It also waits, before the kill, until both ledgers have the head. Without that, the one that lacks it could come back first, which the rulebook does not promise against. |
+| `RESERVATION_DIFFERS`, the side of a cancelled trade | yes | Yes. In version 4 the judge takes `UNKNOWN_RESERVATION` only from a request that raced the reservation. |
+| `TestRestoredFolders` and the other tests of replays | yes | Nearly. `aWordThatWasOverStaysSo` read no trade afterwards, and now does. The last part of `aWordOnWhatWasUnsentActsOnce`, the second day of `TestAReplayedRevocation…` and one refusal in `aPersonReaches…` went, since only a restored folder that acts could meet them. |
+| The clerk's `payAcrossARestore` | yes | **No.** A run that ended with any "unknown" passed it. It now wants `FOLDER_LOCKED`. |
+| `TestAGatewayKeepsToTheFirmsIntent` | yes | Stricter, with the same seed and faults. It never unlocks, so only scripted tests go on from a restored folder. |
+| The notes' tests, the gateway's old ledgers, `TestAGatewayInYen`, `TestOldGatewayFolders…` | yes | Yes, for the code that is left. No test now has a gateway answer from a frozen folder. |
+| `repeats`, `payments`, `flags`, `offline`, the paying clerk | yes | Yes. Every case has an exact exit code, and the balances are still checked. |
+| `TestAResultInADrill…` | yes | **No**, and nor is the product. A drill whose genesis is in the same folder now ends the note of an unanswered draw or release. Its repeat is then refused where it had the first answer, and nothing happens twice. The guide now asks for another folder. |
+| `lacked_for_all` | yes | Yes. Both rules of exclusion are still played. |
+| The rolling test | yes | Yes, for the last release. Its load is longer, and its limits are the same. No test on real processes now takes a queue of version 2 to the latest version, and today's nodes make no earlier switch under its faults. |
+| `TestTheFirstReleaseGetsNoLinksAfterASwitch` | yes | **No.** A link that came and went only restarted the wait. Any link fails it again, as the old node sees it. |
+| `TestAFalseExcuse…` is pinned to version 3 | yes | **No**, by design: version 4's audit lists an excuse and does not search. The audit's page said so, and the rulebook now does. |
+| Fixed seeds for property tests | yes | Each run is, but CI no longer tries new cases. That takes test/hunt. |
+| The share of value, and the members' bound | yes | Stricter for the share. The bound's test follows a promise that was withdrawn. |
+| The tests of queues on version 3 | yes | Yes. `TestATradeThatIsSavedWhileACutIsHeld…` is not about queues, and runs on version 4 again too. |
+| `TestSeedsWithVenues` | in part | **No.** It no longer demanded four situations that have nothing to do with queues. It does again. |
+| `TestAnOutageCostsNoTradeAndPassesNoAllowance` | no | Looser than its twin, as the rule is. It drops the trades that would be over anyway, and allows three limits more than the outage's whole cycles. The audit that follows counts exactly. |
+| The six expected failures of queues, the many days, the two tests of intake, the judge's allowances | yes | Yes, under the new rule. The many days have a cap of 1, and no longer run a queue. |
+| `TestRepairsUnderTheRulesOfARealNetwork` asked as version 3 does, in place of version 2 | no | **No.** It now asks both ways, with the same seeds. |
+| The tests of longer-cycle-refuses-early, sweep-leaves-funds-idle and settled-share-tells-amounts are unwrapped | no | Stricter. The sweep's moved to the audit's package. |
+| `TestEveryReasonIsDocumented` is gone, and the list of known bugs is checked both ways | no | Yes. The table of reasons is generated, and test/manual fails if it is stale. |
+| `theNetworkIsDown` wants `NOT_SEALED`; the page's `fits` waits | no | Stricter, and as strict. |
+| The harness judges a record after a failed replay | no | Stricter. Unfinished work still fails. |
+| Planted bugs in lines that moved | no | Yes. Each is the same bug. |
+
+One change touched no test's text. Every test that names no version moved from version 3 to 4, and the independent check switched only from 1 to 2.
+So no market under random faults ran on version 3 or left it. `-switch 3` now does, and so do two in three of the new simulated seeds that switch.
