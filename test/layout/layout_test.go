@@ -1,4 +1,4 @@
-// Package layout holds the packages' imports to the design in docs/OVERVIEW.md.
+// Package layout holds the packages' imports to the design in internal/README.md.
 package layout
 
 import (

@@ -16,7 +16,7 @@ var ceilings = map[string]int{
 	"SECURITY.md":                  1_000,
 	"docs/AUDIT.md":                3_000,
 	"docs/GLOSSARY.md":             2_500,
-	"docs/OVERVIEW.md":             5_500,
+	"docs/OVERVIEW.md":             2_200,
 	"docs/RULEBOOK.md":             14_000,
 	"docs/SCOPE.md":                1_200,
 	"docs/members/GATEWAY.md":      3_500,
