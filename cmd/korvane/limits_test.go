@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheRunbooksMotionBringsTheDefaultLimits(t *testing.T) {
-	runbook, err := os.ReadFile("../../docs/operators/RUNBOOK.md")
+	runbook, err := os.ReadFile("../../spec/history/operating.md")
 	if err != nil {
 		t.Fatal(err)
 	}
