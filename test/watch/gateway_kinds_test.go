@@ -25,6 +25,7 @@ func TestFreeDeliveriesAndPaymentsGoThroughGateways(t *testing.T) {
 	seller.instruct("ZERO", "side", m.terms(ada, 1, "0.00"), "refused BAD_AMOUNT")
 	seller.instruct("PRICED", "side", m.terms(ada, 1, "1.00", `"kind": "free"`), "refused BAD_AMOUNT")
 	seller.instruct("GIFT", "side", m.terms(ada, 1, "1.00", `"kind": "gift"`), "refused BAD_KIND")
+	seller.instruct("MISSPELT", "side", m.terms(ada, 1, "", `"kind": "FREE"`), "refused BAD_KIND")
 
 	buyer.answers("POST", "iso20022", m.sese023("IN", "APMT", "FREE", "248750.10", "0", "250000", "1"), 200, "CMIS", "<Pmt>FREE<")
 	seller.instruct("OUT", "side", m.terms(ada, 1, "", `"kind": "free"`, due), "saved")

@@ -86,7 +86,8 @@ func (f *form) obligation(t *gw.Trade) protocol.Obligation {
 		Identity: protocol.Identity{TradeDate: f.date("tradeDate", t.TradeDate), Buyer: t.Buyer, Seller: t.Seller, TradeID: t.TradeId},
 		Terms:    protocol.Terms{ISIN: t.Isin, Quantity: t.Quantity, Timing: protocol.Timing{Kind: protocol.KindNamed(t.Kind)}},
 	}
-	if o.Kind.HasCash() || strings.Trim(t.Cash, "0.") != "" {
+	// A misspelt kind is refused as that, and not for the cash that it lacks.
+	if o.Kind == protocol.Sale || o.Kind == protocol.PaymentAlone || strings.Trim(t.Cash, "0.") != "" {
 		o.Cash = f.money("cash", t.Cash)
 	}
 	f.require(t.Quantity != protocol.NoLimit, "quantity", "must be below 2^63, and have no point that may mark thousands")
