@@ -125,6 +125,12 @@ func (c *caller) faultOf(f *tradefile.File, row *tradefile.Row, p purpose, marks
 		return f.Errorf(row, tradefile.Cancel, "the file does not mark this row to be cancelled: delete the row, or mark it true")
 	case p.books && row.OfPart:
 		return f.Errorf(row, tradefile.Quantity, "this is the outcome of one part of a trade, and no trade: write what is to be booked in a file of trades")
+	case p.books && row.KindInferred:
+		zero := tradefile.Cash
+		if row.Quantity == 0 {
+			zero = tradefile.Quantity
+		}
+		return f.Errorf(row, zero, "a zero is booked only with its kind: if you mean it, give the file a column kind, with %s in this row", row.Kind)
 	case p.asParty && own == 0:
 		return f.Errorf(row, tradefile.Buyer, "%s is not party to it", c.member)
 	case side.From != 0 && side.From != own:

@@ -264,6 +264,7 @@ func (f *File) readCells(r cellReader, cells []string) *cellReader {
 	}
 	if r.Outcome && r.Fault == nil && !f.Has(TradeKind) {
 		r.Kind = kindOfSaved(r.Terms)
+		r.KindInferred = r.Kind != protocol.Sale
 	}
 	r.takeWhole(r.partOf)
 	return &r

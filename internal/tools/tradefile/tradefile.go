@@ -74,6 +74,8 @@ type Row struct {
 	// Outcome says that the row is from a list of outcomes, which has a trade once for each cycle and part, and lacks some terms.
 	// If it is OfPart, it has the amounts of the whole trade.
 	Outcome, OfPart bool
+	// KindInferred says that only a zero in such a list makes the row a free delivery or a payment.
+	KindInferred bool
 	// Part is the number of that part, or 0 if the row does not say.
 	Part uint8
 	// MayBeMarked says that the row cannot be read, and may be one that the file marks to be cancelled.
