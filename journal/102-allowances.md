@@ -32,6 +32,7 @@ Counting by the schedule lets failing trades pile up and settle together, even o
 ## What failed
 
 - We first counted a cut ahead only if it was two cycles overdue. One of last-day-without-room's four stories then still lost its trade, so a cut that waits into the next cycle counts too.
+- The model's cap bounds only the draws since the last lapse, and so did ours at first. An attempt to break it dated its trades for one day, and drew the cap again after each of four short outages: [cap-forgets-open-draws](bugs/cap-forgets-open-draws.md).
 - We first dealt allowances only in a first attempt. A cycle that became late before its second then took a fourth, which the simulation of the state machines found in five of its suites.
 - Version 3's stories, played with and without an outage, lose trades under version 4 if the venue also sends what would have been over anyway. That is the flood, and the rulebook does not promise otherwise. With those left out, 200 stories lost none.
 

@@ -67,13 +67,15 @@ func (a *allowance) Set(text string) error {
 // Type implements pflag.Value.
 func (*allowance) Type() string { return "times" }
 
+const backlogWarning = "\n  while settlement is held up, each cycle that closes can take the limits too, and all of those then settle together"
+
 // describeAllowance says what the cap of a live mandate means. It says nothing on a network that has no allowances, or of a mandate that needs none.
 func describeAllowance(net *protocol.Network, m protocol.Mandate) string {
 	switch {
 	case !net.GrantsAllowances() || m.Limits == protocol.Limits{Cash: protocol.NoLimit, Face: protocol.NoLimit}:
 		return ""
 	case m.Allowance == 0:
-		return "no allowance: after an outage, the trades that it held up are rejected beyond the limits"
+		return "no allowance: after an outage, what a cycle has beyond the limits is rejected" + backlogWarning
 	}
 	most := func(l uint64) string {
 		if l == protocol.NoLimit {
@@ -81,8 +83,8 @@ func describeAllowance(net *protocol.Network, m protocol.Mandate) string {
 		}
 		return new(big.Int).Mul(new(big.Int).SetUint64(l), big.NewInt(int64(m.Allowance)+1)).String()
 	}
-	return fmt.Sprintf("allowance %d: each cycle of an outage adds the limits once more, so up to %s in cash and %s in face amount can fall due at once",
-		m.Allowance, most(m.Cash), most(m.Face))
+	return fmt.Sprintf("allowance %d: each cycle of an outage adds the limits once more, so one cycle can take up to %s in cash and %s in face amount%s",
+		m.Allowance, most(m.Cash), most(m.Face), backlogWarning)
 }
 
 // A mandateTerms value is a mandate as it is printed.
@@ -129,6 +131,7 @@ An outage holds up the venue's trades, which then arrive together. So each cycle
 disturbs adds both limits once more to the mandate's allowance, and --allowance caps that. With
 the default, a day's outage costs you no trade, but a thief with the venue's key could then bind
 you to 289 times the limits at once. With "none", what is held up beyond the limits is rejected.
+Whatever the cap, each cycle that closes while a ledger is away can take the limits once.
 
 Trades that were within the limits still settle, even if you lower a limit or revoke. A revocation
 stops those that need the allowance, if it comes before their cycle settles.

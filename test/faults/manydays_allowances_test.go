@@ -22,7 +22,9 @@ func (a *almanac) drawAllowances(disturbed bool) {
 	}
 	for _, t := range a.trades {
 		for _, p := range t.parts {
-			covers := func(member string) bool { return min(open[member], a.drawn[member])+p.Cash <= almanacMandate }
+			covers := func(member string) bool {
+				return min(open[member], a.drawn[member])+p.Cash <= almanacMandate && a.openAtVenue(member)+p.Cash <= 2*almanacMandate
+			}
 			if !p.open() || !p.overMandate || t.cancelledIn != 0 || !covers(t.Buyer) || !covers(t.Seller) {
 				continue
 			}

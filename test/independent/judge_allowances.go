@@ -58,9 +58,14 @@ func (j *judge) grantsAtNetting(id mandateID, cycle uint64) []*grant {
 }
 
 // allowance returns what a mandate may draw in all, once so many limits have been earned.
-func (g *grant) allowance(earned uint64) *grant {
+func (g *grant) allowance(earned uint64) *grant { return g.times(min(earned, uint64(g.Allowance))) }
+
+// ceiling returns the most that draws may leave open.
+func (g *grant) ceiling() *grant { return g.times(uint64(g.Allowance) + 1) }
+
+func (g *grant) times(n uint64) *grant {
 	times := func(limit uint64) uint64 {
-		if high, product := bits.Mul64(limit, min(earned, uint64(g.Allowance))); high == 0 {
+		if high, product := bits.Mul64(limit, n); high == 0 {
 			return product
 		}
 		return math.MaxUint64
@@ -189,7 +194,7 @@ func (j *judge) drawIn(id mandateID, cycle uint64, all []*trade, drawn *draws) (
 	j.saw(limitsHold, "a cycle drew on an allowance", beyond != exposure{})
 	j.hold(limitsHold, "all that cycles accept beyond a limit, in all shards, is within what has been earned and within the cap",
 		beyond == exposure{} || slices.ContainsFunc(atNetting, func(g *grant) bool {
-			return g != nil && g.allowance(j.cycles[cycle].earned.most).allows(drawn.least, beyond)
+			return g != nil && g.allowance(j.cycles[cycle].earned.most).allows(drawn.least, beyond) && g.ceiling().allows(open, beyond)
 		}), id, "cycle", cycle, "has", open, "against", room, "and has drawn", drawn.least, "of", j.cycles[cycle].earned)
 	return mayBeOpen
 }
@@ -199,7 +204,7 @@ func (j *judge) covers(id mandateID, t *trade, open, drawn exposure) bool {
 	own, atNetting := j.exposureOf(id.member, t), j.grantsAtNetting(id, t.first)
 	noRoom := func(g *grant) bool { return g == nil || !g.allows(open.plus(own), own) }
 	noAllowance := func(g *grant) bool {
-		return g == nil || !g.allows(own, own) || !g.allowance(j.cycles[t.first].earned.least).allows(drawn.plus(own), own)
+		return g == nil || !g.allows(own, own) || !g.ceiling().allows(open.plus(own), own) || !g.allowance(j.cycles[t.first].earned.least).allows(drawn.plus(own), own)
 	}
 	return !slices.ContainsFunc(slices.Concat(j.liveGrants(id.member, t), atNetting), noRoom) || !slices.ContainsFunc(atNetting, noAllowance)
 }

@@ -76,6 +76,18 @@ func TestALaterOutageEarnsAfreshOnceTheAllowanceHasLapsed(t *testing.T) {
 	}
 }
 
+// The thief dates its trades for one day, so what it has drawn is still open when the allowance lapses.
+func TestOutagesThatFollowEachOtherNeverLeaveMoreOpenThanTheCap(t *testing.T) {
+	w := withAllowance(t, 2, carry(0))
+	for _, want := range []string{"wwo", "woo", "ooo"} {
+		w.Away(w.Council.Closed() + 1)
+		settleAndWant(t, w, sendQueue(w, 3, protocol.Timing{SettlementDate: tomorrow}), want)
+		for range 4 {
+			w.Settle()
+		}
+	}
+}
+
 func TestNoAllowanceCoversATradeThatIsOverTheLimitByItself(t *testing.T) {
 	w := withAllowance(t, protocol.MaxAllowance)
 	w.Give(w.Allowing(protocol.MaxAllowance, w.NextMandate("bob", xams, none, 200)))

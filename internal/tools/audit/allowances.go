@@ -207,6 +207,8 @@ func (b *allowanceBook) draw(o *outageBook, p datedParty, s *partySums, terms te
 	case beyond == protocol.Limits{}:
 	case passes(*least, times(terms.highest, min(b.mostEarned, terms.highestCap)), beyond):
 		return "are over every mandate that it had in the cycle, with its allowance"
+	case passes(s.open, times(terms.highest, terms.highestCap+1), beyond):
+		return "leave more open than its limits and the cap on its allowance together"
 	case passes(s.largest, terms.highest, s.largest):
 		return "include one that is by itself over every mandate that it had"
 	case endedAfter(o.cycle, &due{ref: intake.Ref{Cycle: o.cycle}, trade: trade{buyer: p.member, seller: p.member, venue: p.venue}}, o.netBefore, o.revokedIn):
@@ -224,9 +226,10 @@ func (b *allowanceBook) covers(o *outageBook, d *due, termsOf func(datedParty) t
 		if b.drawn[p] != nil {
 			drawn = plus(drawn, b.drawn[p][1])
 		}
-		hasRoom := !passes(plus(b.sums[d.venue][part.member].mayBeOpen, part.Limits), terms.lowest, part.Limits)
+		open := plus(b.sums[d.venue][part.member].mayBeOpen, part.Limits)
+		hasRoom, overCap := !passes(open, terms.lowest, part.Limits), passes(open, times(terms.lowest, terms.lowestCap+1), part.Limits)
 		allowed := times(terms.lowest, min(b.leastEarned, terms.lowestCap))
-		if mayHaveEnded || !hasRoom && (passes(part.Limits, terms.lowest, part.Limits) || passes(drawn, allowed, part.Limits)) {
+		if mayHaveEnded || !hasRoom && (overCap || passes(part.Limits, terms.lowest, part.Limits) || passes(drawn, allowed, part.Limits)) {
 			return false
 		}
 	}

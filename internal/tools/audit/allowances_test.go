@@ -51,6 +51,24 @@ func TestAHistoryWithAllowancesPasses(t *testing.T) {
 	story.Want(t, "settled", settled, 2+4+1+1)
 }
 
+// Ada's cap is one limit. What she draws waits for its date, and outlasts the allowance.
+func TestAHistoryWithDrawsThatStayOpenPasses(t *testing.T) {
+	w, venue := withBacklog(t, 1, 0), cast.Venues[0]
+	w.Give(w.Allowing(1, w.NextMandate("ada", venue, 1, 0)))
+	var last protocol.Obligation
+	for range 2 {
+		for range 2 {
+			last = w.NewVenueTrade(venue, "ada", "bob", "GILT", 1, 1)
+			last.SettlementDate = cast.Today.AddDays(2)
+			w.SubmitBundle(last)
+		}
+		settleCycles(w, 8)
+		w.Away(w.Council.Closed() + 1)
+	}
+	passedAudit(t, w)
+	story.Want(t, "the last", w.Status(last).Reason, protocol.OverMandate)
+}
+
 // Dee has nothing, and sells for less than she buys. The backlog pays Bob, who has enough without it.
 func TestABacklogSparesNoTradeOfADefaulter(t *testing.T) {
 	for _, buyer := range []string{"eve", "bob"} {

@@ -7,6 +7,7 @@
 // These hold after every cycle:
 //
 //   - No trade draws that is by itself over a limit, or that would take a party's draws over its cap or over what has been earned.
+//   - No trade draws that would leave a party with more open than its limits and its cap together.
 //   - Without credit, nothing is earned and nothing is drawn.
 package allowance
 

@@ -88,7 +88,17 @@ func (d *Draws) covers(id exposure.ID, part exposure.Sums) bool {
 	if times == 0 || !new(exposure.Sums).HasRoom(part, m.Limits) {
 		return false
 	}
-	drawn := plus(d.deal.book.drawn[id], d.taken[id])
-	all := protocol.Limits{Cash: wide.Product(m.Cash, times).Saturated(), Face: wide.Product(m.Face, times).Saturated()}
-	return exposure.Sums{Cash: wide.Of(drawn.Cash), Face: wide.Of(drawn.Face)}.HasRoom(part, all)
+	open := d.counts.Get(id.Venue, id.Member).Sums
+	open.Add(sumsOf(d.taken[id]))
+	// What was drawn before the allowances last lapsed may still be open, and the cap bounds that too.
+	return sumsOf(plus(d.deal.book.drawn[id], d.taken[id])).HasRoom(part, m.times(times)) && open.HasRoom(part, m.times(uint64(m.cap)+1))
+}
+
+// times returns a multiple of the limits. One that passes 64 bits is no limit.
+func (m mandate) times(n uint64) protocol.Limits {
+	return protocol.Limits{Cash: wide.Product(m.Cash, n).Saturated(), Face: wide.Product(m.Face, n).Saturated()}
+}
+
+func sumsOf(l protocol.Limits) exposure.Sums {
+	return exposure.Sums{Cash: wide.Of(l.Cash), Face: wide.Of(l.Face)}
 }
