@@ -40,9 +40,6 @@ type note struct {
 
 func (n *note) dated() bool { return n.last != 0 }
 
-// presses reports whether its last day has come.
-func (n *note) presses(day protocol.Date) bool { return n.dated() && n.last <= day }
-
 func (n *note) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendBool(wire.AppendUint(b, n.age), n.mayHold), n.last)
 	b = append(b, byte(n.heldBy), byte(n.urgentBy))
