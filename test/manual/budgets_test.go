@@ -24,6 +24,7 @@ var ceilings = map[string]int{
 	"docs/members/ISO20022.md":     3_500,
 	"docs/operators/CAPACITY.md":   4_500,
 	"docs/operators/GOVERNANCE.md": 3_500,
+	"docs/operators/MONITORING.md": 1_600,
 	"docs/operators/RUNBOOK.md":    3_700,
 	"spec/api.md":                  6_000,
 	"spec/message-costs.md":        5_500,
