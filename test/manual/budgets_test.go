@@ -23,7 +23,7 @@ var ceilings = map[string]int{
 	"docs/members/GUIDE.md":        5_000,
 	"docs/members/ISO20022.md":     3_500,
 	"docs/operators/CAPACITY.md":   4_500,
-	"docs/operators/GOVERNANCE.md": 3_500,
+	"docs/operators/GOVERNANCE.md": 1_800,
 	"docs/operators/MONITORING.md": 1_600,
 	"docs/operators/RUNBOOK.md":    3_700,
 	"spec/api.md":                  6_000,
