@@ -25,6 +25,7 @@ var ceilings = map[string]int{
 	"docs/operators/CAPACITY.md":   4_500,
 	"docs/operators/GOVERNANCE.md": 1_800,
 	"docs/operators/MONITORING.md": 1_600,
+	"docs/operators/RECOVERY.md":   2_400,
 	"docs/operators/RUNBOOK.md":    3_700,
 	"spec/api.md":                  6_000,
 	"spec/message-costs.md":        5_500,
