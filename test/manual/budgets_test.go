@@ -14,7 +14,7 @@ var ceilings = map[string]int{
 	"README.md":                    799,
 	"CONTRIBUTING.md":              2_000,
 	"SECURITY.md":                  1_000,
-	"docs/AUDIT.md":                3_000,
+	"docs/AUDIT.md":                1_500,
 	"docs/GLOSSARY.md":             2_500,
 	"docs/OVERVIEW.md":             2_200,
 	"docs/RULEBOOK.md":             14_000,
