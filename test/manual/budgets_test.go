@@ -27,6 +27,7 @@ var ceilings = map[string]int{
 	"docs/operators/MONITORING.md": 1_600,
 	"docs/operators/RECOVERY.md":   2_400,
 	"docs/operators/RUNBOOK.md":    3_700,
+	"docs/operators/WORKERS.md":    1_100,
 	"spec/api.md":                  6_000,
 	"spec/message-costs.md":        5_500,
 }
