@@ -12,3 +12,5 @@ Only the folder and the council knew of the later change, and both had lost it. 
 ## Why it stays
 
 To lock every folder that is ahead would stop all gateways after each recovery. If the latest folder has run since the recovery, it has sealed again, and the copy is locked.
+
+No test shows this yet.

@@ -13,3 +13,5 @@ After an outage of the council, the cut [waits for revocations](../../spec/outag
 ## Why it stays
 
 To wait for a shard would stop all cuts, and so all motions, for as long as it is away. The wait could apply without mandates, and would then delay the first cycle after each restart of the council by up to 10 s. That has not been tried.
+
+No test shows this yet.
