@@ -13,4 +13,4 @@ Only the folder and the council knew of the later change, and both had lost it. 
 
 To lock every folder that is ahead would stop all gateways after each recovery. If the latest folder has run since the recovery, it has sealed again, and the copy is locked.
 
-No test shows this yet.
+`TestABackupIsLockedThoughARecoveryHasLostTheLaterSeals` is expected to fail.

@@ -70,4 +70,4 @@ The second has the same delays and checks, but gives ids. Payments with and with
 | 68e3ceba's notes, once | The script's fault. That program cannot read a genesis of version 4 |
 | Files, once | The script's fault. They lacked the column `reference` |
 | `TestEveryCommandHonoursOrRefusesEveryColumn`, twice | It had no case for the new column `kind`. It has one now |
-| `TestTheManualListsJustWhatIsExpectedToShow`, once | The two new limits had no tests, and did not say so. That was on the main branch for a minute |
+| `TestTheManualListsJustWhatIsExpectedToShow`, once | The two new limits had no tests, and did not say so. That reached the main branch |

@@ -18,6 +18,7 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/knownbug"
 )
 
 const (
@@ -251,6 +252,22 @@ func TestAFolderThatIsAheadSealsAgain(t *testing.T) {
 	}
 	restore()
 	f.give("Q", largePayment, "FOLDER_LOCKED")
+}
+
+func TestABackupIsLockedThoughARecoveryHasLostTheLaterSeals(t *testing.T) {
+	knownbug.Expect(t, "backup-acts-after-a-recovery", `awaiting_approval`, func(t *testing.T) {
+		f := start(t)
+		f.give("P", largePayment, "awaiting_approval")
+		earlier := slices.Clone(f.council.folders)
+		backup := filepath.Join(t.TempDir(), "backup")
+		f.whileStopped(func() { f.copyFolder(backup, f.dir) })
+		f.give("Q", largePayment, "awaiting_approval")
+		f.whileStopped(func() {
+			f.council.with(func() { f.council.folders = earlier })
+			f.copyFolder(f.dir, backup)
+		})
+		f.give("R", largePayment, "FOLDER_LOCKED")
+	})
 }
 
 func TestCallsThatComeTogetherShareASeal(t *testing.T) {
