@@ -451,6 +451,8 @@ It found no fault test whose seed, timing or limit was changed to make it pass, 
 | `TestEveryReasonIsDocumented` is gone, and the list of known bugs is checked both ways | no | Yes. The table of reasons is generated, and test/manual fails if it is stale. |
 | `theNetworkIsDown` wants `NOT_SEALED`; the page's `fits` waits | no | Stricter, and as strict. |
 | The harness judges a record after a failed replay | no | Stricter. Unfinished work still fails. |
+| `--low-prices` in `venue_files`, the cap on what stays open, the pages' budgets | no | Stricter. The judge and the many days excuse a rejection at the cap, and the judge forbids an acceptance beyond it. |
+| The gateways' test of free deliveries, and the council's tests after its packages moved | no | Yes. Only their set-up changed, and the first now reads both parts. |
 | Planted bugs in lines that moved | no | Yes. Each is the same bug. |
 
 One change touched no test's text. Every test that names no version moved from version 3 to 4, and the independent check switched only from 1 to 2.

@@ -1,0 +1,48 @@
+# A twelfth hunt: the promises under faults
+
+A model that wrote none of the code listed the promises, recorded what clients sent and got back while nodes failed under load, and had each record judged.
+Every seed was new, and no run was repeated. The host was overloaded throughout, so no time here means anything. [Its reading of the changed tests](13-changed-tests.md#the-second-reading-of-the-changes-since-68e3ceba) is apart.
+
+## The runs
+
+| commit | run | seed | what it had | verdict |
+| --- | --- | --- | --- | --- |
+| 39e275c5 | `replay` of `messy` with random faults, 30% by venues and 30% as sides; `check`, export and audit | 52519967 | 126 fault steps, 60,680 obligations | kept |
+| 39e275c5 | simulated | from 619539697 | four of 24 seeds had ended, when it was stopped for a later commit | those four kept |
+| 3c7839e4 | `-play clerks`, real processes | 475262200 | 23 faults, 947 commands, 184 payments, three restored gateways | kept |
+| 3c7839e4 | the market, real processes | 968338955 | 23 faults, 59,335 obligations, 325 cycles, 85 amendments, three handovers | kept |
+| 3c7839e4 | `replay` of `margin` with random faults, workers, 40% by venues and 30% as sides; `check`, export and audit | 214407600 | 60,000 obligations | kept |
+| 3c7839e4 | simulated, `-only dusk` | 12 from 816610209 | three nights of 120 cycles, and three on version 3 | kept |
+| 3c7839e4 | simulated, `-only disaster` | 9 from 187961600 | | kept |
+| 3c7839e4, with `-switch 3` added | simulated, `-only switch` | 10 from 628011832 | from version 3 to 4 | kept |
+
+## The promises
+
+The brief has five, which are the rulebook's 1 to 5. [The rulebook](../../docs/RULEBOOK.md) has the rest, and [COVERAGE.md](../../test/independent/COVERAGE.md) says how much of each a record can show.
+
+| promises | exercised by |
+| --- | --- |
+| 1 to 5: one certificate, saved once, nothing made or lost, locks, order | every replay and market |
+| 6 to 17, 19, 20, 22; B1 to B5, B7; D1 to D3, D5; P1 to P5, P7; H1 to H4, H6; V1 to V7; G1 to G5; R1 to R5; W1; A1 to A3 | the market |
+| Q1, Q2, and the commands' exit codes | the clerks |
+| 21, a lost worker | a replay with workers, and some simulated seeds |
+| A7, a recovery; G7, a switch | simulated seeds |
+
+Version 4's new rules were met as follows.
+
+| rule | what the records had | what they lacked |
+| --- | --- | --- |
+| V8, V3: allowances | In the market 36 draws, 751 rejections that had to lack cover, and 31 checks of an ended mandate. The nights. | The exact amount earned: the judge has a least and a most. |
+| Q3: the seal | Six instructions at restored folders, after kills. All stayed unknown, and none took effect twice. | The unlock, two copies that both run, and a folder that is copied while it is open. |
+| B8: payments without ids | 38 transfers with lost answers and kills. Each repeat exited with 9, and the books had each once. | Mints, burns and reservations, and two computers at once. |
+| E1 to E3: free deliveries and payments | About 800 endings of every sort, and 172 checks that no sale took a free delivery's place. | Dates, and an exchange with several sales. |
+| 9, A5: a newly started council | Everything was killed at once, and service came back. | No rule of the judge says that such a council must wait for a ledger, and no run restored a whole group. |
+| B4: times of finality | 14,299 times that were equal at all replicas, and 234 that were no later than three replicas' commit. | The bound of 10 s after restarts, and a time that is left out. |
+
+**No run exercised** 18 (failing disks on real processes), B6, L3, L4, P6, H5, G8, G9, R6, W2, A4 to A6 or A8, nor the brief's scale and its five-minute window.
+D4, D6, L1, L2 and G6 need a run of days, which only one simulated seed in twelve plays. Those have only [their own tests](../../docs/reference/TESTS.md).
+
+## Finds
+
+No record broke a promise. The independent check switched only from version 1 to 2, so nothing had judged the switch to 4 under random faults. It now does.
+The rulebook said that the audit checks an excuse of netting's budget, which in version 4 it only lists. That sentence is corrected.
