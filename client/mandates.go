@@ -105,6 +105,7 @@ func (h *Handle) numbered(ctx context.Context, m protocol.Mandate) (protocol.Man
 	if m.Allowance > protocol.MaxAllowance {
 		return m, &RefusedError{Reason: protocol.BadAmount}
 	}
+	decided := h.client.now() // The read may have to wait out an outage, in which another desk revokes.
 	page, err := h.termsFor(ctx, m.Venue)
 	if err == nil && !m.Revoke && !h.client.Network().GrantsAllowances() {
 		err = h.client.Refresh(ctx) // A client that has missed the switch would sign no allowance.
@@ -118,7 +119,7 @@ func (h *Handle) numbered(ctx context.Context, m protocol.Mandate) (protocol.Man
 		m.Allowance = 0
 	case !m.Revoke:
 		// By a fast clock, the mandate would seem later than a revocation that follows it.
-		m.DecidedAtMS = min(uint64(h.client.now().UnixMilli()), page.nowMS)
+		m.DecidedAtMS = min(uint64(decided.UnixMilli()), page.nowMS)
 	}
 	return m, nil
 }

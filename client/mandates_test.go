@@ -195,3 +195,20 @@ func TestOpenAmountsAreReadAgainAfterAHandoverAmidTheLastFigures(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise it would overtake a revocation that another desk gave while it waited for the council.
+func TestAMandateThatWaitsForTheCouncilKeepsTheTimeOfItsCall(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var askedMS atomic.Uint64
+	w.give(byzantineIn(func(m *pb.GetMandatesResponse) {
+		askedMS.CompareAndSwap(0, uint64(time.Now().UnixMilli()))
+		time.Sleep(20 * time.Millisecond)
+		m.NowMs = uint64(time.Now().UnixMilli())
+	}), council, 0, 1, 2, 3, 4, 5, 6)
+	calledMS := uint64(time.Now().UnixMilli())
+	m, err := w.alice.NextMandate(w.ctx, "XAMS", protocol.Limits{Cash: 5})
+	if w.must(err); m.DecidedAtMS < calledMS || m.DecidedAtMS > askedMS.Load() {
+		t.Errorf("the mandate is dated %d, but the call began between %d and %d", m.DecidedAtMS, calledMS, askedMS.Load())
+	}
+}
