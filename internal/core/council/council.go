@@ -39,7 +39,7 @@ type Council struct {
 	records machine.Records
 	limits  netting.Limits
 	tally   *Tally // only in a job's copy: that of cycle settled+1
-	// withoutSearch is set only in a job's copy, by [Job.SkipSearch].
+	// withoutSearch is set only in a job's copy, by [Job.SkipSearch] or by a refit.
 	withoutSearch   bool
 	draftsEveryBook bool
 	state

@@ -201,7 +201,12 @@ func (c *Council) fit(chooser Chooser) {
 	if request.Rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = c.due().shortMembers(left)
 	}
+	searched := !s.fit.Unsearched && !c.withoutSearch
 	s.sweep.after(c.due(), request, &s.fit, choose)
+	if searched && s.fit.Unsearched {
+		c.fitAgainWithoutSearch(chooser)
+		return
+	}
 
 	// Later rounds rest on receipts from after the cut-off. This one does not, so it must not commit if it has missed a
 	// deposit that could have changed its choice. One to an account that was never short may allow an exchange that is owed.

@@ -76,8 +76,8 @@ type Search struct {
 
 // Search describes the attempt that Run has made.
 func (j *Job) Search() Search {
-	fit := &j.copy.settling.fit
-	return Search{Needed: len(fit.Excluded) > 0 || fit.Unsearched, GivenUp: fit.Unsearched, Panic: fit.Panic}
+	fit, refitted := &j.copy.settling.fit, j.copy.settling.sweep.budget > 0
+	return Search{Needed: len(fit.Excluded) > 0 || refitted || fit.Unsearched, GivenUp: fit.Unsearched, Panic: fit.Panic}
 }
 
 // Run does the work. It takes the cycle's tally, which must be complete, if the job needs it.

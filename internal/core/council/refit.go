@@ -46,6 +46,15 @@ func (s *sweep) refit(d *due, request netting.Request, fit *netting.Fit, choose 
 	return again.Legs
 }
 
+// fitAgainWithoutSearch follows a refit that has given up the search. A node notes that only for a whole attempt, and must choose the same after a restart.
+func (c *Council) fitAgainWithoutSearch(chooser Chooser) {
+	panics := c.settling.fit.Panic
+	c.withoutSearch = true
+	c.chosen = nil
+	c.fit(chooser)
+	c.settling.fit.Panic = panics
+}
+
 // bookOf opens the book of some excluded obligations alone. They keep their positions.
 func (d *due) bookOf(excluded []netting.Shortfall) netting.Book {
 	struck := make([]uint32, 0, d.rows.Len()-len(excluded))
