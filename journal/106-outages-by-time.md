@@ -17,7 +17,7 @@ The claim that the service has been there since a cycle opened names no schedule
 
 An authority used to name every cycle that was not cut, so that a slow clock would agree on one. With the new reach that would be 289 signatures at each retry. It names the 33 at either end.
 
-**Counting.** A cycle whose cut was overdue holds the rows of all the cycles that it waited through, so it counts for all of them, and they for none (`Absence.Counts`). The count is fixed at the cut. Counting when the cycle is netted would give the first cycle behind a ledger's outage the whole outage's count, for rows of one cycle.
+**Counting.** A cycle whose cut was overdue holds the rows of all the cycles that it waited through, so it counts for all of them, and they for none (`Absence.Counts`). The cut fixes the count, and stores it: working it out later from the overdue cuts [made restarted nodes differ](bugs/earnings-change-after-the-cut.md). Counting when the cycle is netted would give the first cycle behind a ledger's outage the whole outage's count, for rows of one cycle.
 
 ## A backlog that shrinks is not slow
 

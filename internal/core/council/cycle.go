@@ -348,8 +348,8 @@ func (c *Council) commit() {
 	c.commitMandates()
 	if c.disturbed() {
 		c.records.Put(disturbedKey(c.settled+1), nil)
-		c.countDisturbed()
 	}
+	c.away.commit(c.settled + 1)
 	c.giveNotice()
 	c.countOpen()
 	c.keepPace()

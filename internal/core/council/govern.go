@@ -18,7 +18,11 @@ func (c *Council) govern(height uint64, e machine.Entry) {
 	amendments := c.governance.Apply(height, e)
 	if c.governance.Closed() > c.closed {
 		c.reservations.RenewQuotas()
-		c.away.cut(Span{First: c.closed + 1, Last: c.governance.Closed()}, c.unfinished(), c.net)
+		cycles := Span{First: c.closed + 1, Last: c.governance.Closed()}
+		c.away.cut(cycles, c.unfinished())
+		if c.net.TimesOutages() {
+			c.away.count(cycles)
+		}
 		c.secret = protocol.SecretOf(e.Attestation)
 		c.mandates.queues.Cut(c.closed+1, c.governance.Closed(), c.net.network(), c.governance.Mandates().Changes() > 0)
 	}

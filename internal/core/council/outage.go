@@ -22,11 +22,19 @@ type Absence struct {
 	first, last uint64
 	// overdue is oldest first, and is replaced to be changed.
 	overdue []overdueCuts
-	// counted is the last cycle whose time a committed cycle has been counted for. See [Absence.Counts].
+	// counted is the last cycle whose time a cut has counted. See [Absence.Counts].
 	counted uint64
+	// counts has the cycles without a commit that count for other than one. It is oldest first, and is replaced to be changed.
+	counts []cycleCounts
 }
 
-// An overdueCuts is some cycles that took rows until the time of a later one.
+// A cycleCounts is some cycles, each of which counts for so many.
+type cycleCounts struct {
+	Span
+	each uint64
+}
+
+// An overdueCuts is some cycles that took rows until the time of a later one than the next.
 type overdueCuts struct {
 	Span
 	until uint64
@@ -36,17 +44,12 @@ type overdueCuts struct {
 const maxOverdue = 32
 
 // cut takes the cuts of some cycles. Those before the first that has open obligations no longer matter.
-// Where allowances go by it, a cut that has waited only into the next cycle is noted too.
-func (a *Absence) cut(cycles Span, unfinished uint64, net *latestConfig) {
-	least := uint64(2)
-	if net.KeepsAllowances() {
-		least = 1
-	}
-	if a.last < cycles.First+least {
+func (a *Absence) cut(cycles Span, unfinished uint64) {
+	if a.last <= cycles.First+1 {
 		return
 	}
 	list := slices.DeleteFunc(slices.Clone(a.overdue), func(o overdueCuts) bool { return o.Last < unfinished })
-	cycles.Last = min(cycles.Last, a.last-least)
+	cycles.Last = min(cycles.Last, a.last-2)
 	if last := len(list) - 1; last >= 0 && list[last].until == a.last {
 		cycles.First = list[last].First
 		list = list[:last]
@@ -72,36 +75,44 @@ func (a *Absence) reschedule(earlier, net *protocol.Network) {
 	}
 }
 
-// tookRowsUntil returns the cycle in whose time a cycle was cut, if that was later than the next.
-func (a Absence) tookRowsUntil(cycle uint64) (until uint64, overdue bool) {
-	i := slices.IndexFunc(a.overdue, func(o overdueCuts) bool { return o.First <= cycle && cycle <= o.Last })
-	if i < 0 {
-		return cycle, false
-	}
-	return a.overdue[i].until, true
-}
-
-// Counts returns for how many disturbed cycles the oldest one without a commit counts, if it is disturbed. That is fixed at its cut.
-// It is usually one. But a cycle whose cut was overdue has taken the rows of all the cycles up to the one in which the service
-// came back. It counts for all of those, and they count for none.
+// Counts returns for how many disturbed cycles the oldest one without a commit counts, if it is disturbed. That is fixed at its cut, since
+// every attempt goes by it. It is usually one. But a cycle whose cut was overdue has taken the rows of all the cycles up to the one
+// in which the service came back. It counts for all of those, and they count for none.
 func (a Absence) Counts(cycle uint64) uint64 {
-	until, _ := a.tookRowsUntil(cycle)
-	return until - min(until, max(a.counted, cycle-1))
+	if len(a.counts) > 0 && a.counts[0].First <= cycle && cycle <= a.counts[0].Last {
+		return a.counts[0].each
+	}
+	return 1
 }
 
-// countDisturbed is called as a disturbed cycle is committed.
-func (c *Council) countDisturbed() {
-	if c.net.TimesOutages() {
-		until, _ := c.away.tookRowsUntil(c.settled + 1)
-		c.away.counted = max(c.away.counted, until)
+// count fixes that for some cycles as they are cut.
+func (a *Absence) count(cycles Span) {
+	a.counts = slices.Clip(a.counts)
+	if until := max(cycles.First, a.last); until > a.counted {
+		if each := until - max(a.counted, cycles.First-1); each != 1 {
+			a.counts = append(a.counts, cycleCounts{Span: Span{First: cycles.First, Last: cycles.First}, each: each})
+		}
+		a.counted = until
+		cycles.First++
+	}
+	cycles.Last = min(cycles.Last, a.counted)
+	if cycles.First <= cycles.Last {
+		a.counts = append(a.counts, cycleCounts{Span: cycles})
+	}
+}
+
+// commit forgets what a cycle counted for.
+func (a *Absence) commit(cycle uint64) {
+	if len(a.counts) > 0 && a.counts[0].Last == cycle {
+		a.counts = a.counts[1:]
 	}
 }
 
 // Took returns the span that is owed to an obligation whose tries began in a cycle, or zero if they met no outage.
 func (a Absence) Took(first, carry uint64) Span {
 	// Its cut may have been overdue when it was saved.
-	if until, overdue := a.tookRowsUntil(first); overdue {
-		first = until
+	if i := slices.IndexFunc(a.overdue, func(o overdueCuts) bool { return o.First <= first && first <= o.Last }); i >= 0 {
+		first = a.overdue[i].until
 	} else if a.first <= first && first < a.last {
 		first++
 	}
@@ -309,7 +320,7 @@ func (s *state) appendOutages(b []byte) []byte {
 	b = s.mandates.queues.AppendCount(b)
 	b = s.mandates.queues.AppendBacklog(s.openCounts.append(b))
 	if s.net.TimesOutages() {
-		b = wire.AppendUint(b, s.away.counted)
+		b = wire.AppendList(wire.AppendUint(b, s.away.counted), s.away.counts, func(c cycleCounts, b []byte) []byte { return wire.AppendUint(c.append(b), c.each) })
 	}
 	if t := s.settling; t != nil {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, t.mandates), t.disturbed), t.madeUp)
@@ -338,6 +349,12 @@ func (s *state) readOutages(r *wire.Reader) {
 	s.mandates.queues.ReadBacklog(r, s.net.Shards)
 	if s.net.TimesOutages() {
 		s.away.counted = r.Uint()
+		s.away.counts = wire.List(r, 3, func(r *wire.Reader) cycleCounts {
+			return cycleCounts{
+				Span: readSpan(r),
+				each: r.Uint(),
+			}
+		})
 	}
 	if t := s.settling; t != nil {
 		t.mandates = r.UpTo(s.governance.Mandates().Changes())

@@ -44,7 +44,7 @@ func (b *allowanceBook) begin(rules *protocol.Network, o *outageBook) {
 	switch earns := rules.GrantsAllowances() && o.firstMandate != 0 && o.firstMandate <= o.cycle; {
 	case o.disturbed && earns:
 		b.credit = max(b.credit, 2*(o.carry+1)) + 2
-		b.disturbed++
+		b.disturbed += 1 + o.renumbered[o.cycle]
 		b.mostEarned = max(b.mostEarned, b.disturbed+latest-o.cycle)
 		b.leastEarned += until - min(until, max(b.leastCounted, o.cycle-1))
 		b.leastCounted = max(b.leastCounted, until)

@@ -25,6 +25,8 @@ type outageBook struct {
 	before, after absence
 	// takenUntil has the cycles that were cut only in the time of a later one than the next, with that one.
 	takenUntil map[uint64]uint64
+	// renumbered says by how much that has fallen since the cut, because cycles have been made longer.
+	renumbered map[uint64]uint64
 	// servedSince is the last cycle since whose opening five authorities have said that the service was there for long enough.
 	servedSince uint64
 	// madeUp is the last cycle whose wait for funding five authorities have ended.
@@ -54,7 +56,10 @@ type outageBook struct {
 type absence struct{ first, last uint64 }
 
 func newOutageBook(genesis *protocol.Network) *outageBook {
-	return &outageBook{net: genesis, takenUntil: map[uint64]uint64{}, mandates: mandateBook{}, revokedIn: map[mandateKey]uint64{}, revoking: map[mandateKey]uint64{}}
+	return &outageBook{
+		net: genesis, takenUntil: map[uint64]uint64{}, renumbered: map[uint64]uint64{},
+		mandates: mandateBook{}, revokedIn: map[mandateKey]uint64{}, revoking: map[mandateKey]uint64{},
+	}
 }
 
 // take books a block. As it began, one cycle was open, and another was the oldest without a commit.
@@ -93,6 +98,7 @@ func (b *outageBook) take(entries []machine.Entry, open, unsettled uint64, net *
 		b.after.last = net.Rescheduled(b.after.last, b.netBefore)
 		for cycle, until := range b.takenUntil {
 			b.takenUntil[cycle] = net.Rescheduled(until, b.netBefore)
+			b.renumbered[cycle] += until - min(until, b.takenUntil[cycle])
 		}
 	}
 }
