@@ -179,6 +179,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [A twelfth hunt: the promises](runs/twelfth-hunt-promises.md) | Version 4's promises, held against records of faults under load, and those that no run exercised |
 | [A twelfth hunt](runs/twelfth-hunt-gateway-and-payments.md) | The gateway's seal and payments without ids, on real processes |
 | [A twelfth hunt: kinds and allowances](runs/twelfth-hunt-kinds-and-allowances.md) | Free deliveries, payments alone and mandates' allowances, on real processes |
+| [A twelfth hunt: reading](runs/twelfth-hunt-reading.md) | Version 4's replicated code, where its changes meet, and random stories beside 68e3ceba |
 | [Full runs after the fixes](runs/full-runs-after-the-fixes.md) | Each test that failed in them, with its cause, and the tests that are run by hand |
 | [Tests that fail now and then](runs/tests-that-fail-now-and-then.md) | Many runs on oversubscribed cores, and the cause of each failure |
 | [Full runs of version 2](runs/full-runs-of-version-2.md) | The long suites on a host that lost most of its cores, each failure, and what the new guards cost |
