@@ -39,3 +39,11 @@ Counting by the schedule lets failing trades pile up and settle together, even o
 ## Results
 
 On the state machines, with five-minute cycles, ten hours without the council, a ledger or one of two shards cost none of 738 trades of three dealers who own nothing. A thief who sends 200 limits after ten hours settles 122, or 13 under a cap of 12, or 1 if a revocation follows its rows.
+
+`BenchmarkMandates` has ten million trades from four venues, and ran twice for each figure on four shared cores. Judging those within their limits takes 226 ns a trade before the cut, against 229 at 68e3ceba.
+If 9.7 million are over and 3 million of those are covered, the cycle spends 2.5 s after the cut before it can net. That was 4.2 s while the pass kept its figures in maps. A cycle without credit skips the pass.
+
+## The frozen package
+
+Package `queues` has versions 1 to 3, and package `exposure` the sums that all versions share. Version 4 calls the first only while something is queued.
+We first had its judge keep the council's book behind an interface. A state machine may hold only data, so the council now passes that to each call.

@@ -15,7 +15,7 @@ import (
 )
 
 // BenchmarkMandates tallies ten million obligations of 6,000 members in 100,000 securities. They come
-// from no venue, or from four venues under mandates that let all of them through, or none.
+// from no venue, or from four venues under mandates that let all of them through, or none, or most only by their allowances.
 func BenchmarkMandates(b *testing.B) {
 	const rows, shards, members = 10_000_000, 16, 6000
 	c := cast.New(func(g *protocol.Genesis) {
@@ -32,12 +32,13 @@ func BenchmarkMandates(b *testing.B) {
 		name   string
 		venues int
 		limit  uint64
-	}{{name: "no venue"}, {name: "within", venues: 4, limit: 1 << 62}, {name: "all over", venues: 4}} {
+		earned uint64
+	}{{name: "no venue"}, {name: "within", venues: 4, limit: 1 << 62}, {name: "all over", venues: 4}, {name: "on allowances", venues: 4, limit: 1 << 32, earned: protocol.MaxAllowance}} {
 		council := New(c.Net, machine.Memory{})
 		for _, venue := range c.Net.Venues[:kind.venues] {
 			var mandates []protocol.Mandate
 			for _, m := range c.Net.Members {
-				mandates = append(mandates, c.Mandate(protocol.Mandate{Member: m.Name, Venue: venue.Name, Number: 1, Limits: protocol.Limits{Cash: kind.limit, Face: kind.limit}}))
+				mandates = append(mandates, c.Mandate(protocol.Mandate{Member: m.Name, Venue: venue.Name, Number: 1, Limits: protocol.Limits{Cash: kind.limit, Face: kind.limit}, Allowance: protocol.MaxAllowance}))
 			}
 			council.takeMandates(1, machine.MandatesEntry(mandates...))
 		}
@@ -61,7 +62,11 @@ func BenchmarkMandates(b *testing.B) {
 					t.Add(shard, intake.Chunk{Last: true})
 				}
 				cut := time.Now()
-				d := newDue(t, lastBars{}, 0, queues.News{}, allowance.Deal{})
+				log := council.mandateLog()
+				deal := allowance.Book{}.Disturbed(kind.earned, 1).Deal(*council.governance.Mandates(), log, log.Taken, council.endedMandates(log.Taken, 0))
+				d := newDue(t, lastBars{}, 0, queues.News{}, deal)
+				b.ReportMetric(float64(len(t.venues.over)), "over")
+				b.ReportMetric(float64(len(d.allowed)), "allowed")
 				d.hashOutcomes([]netting.Shortfall{}, carrying{})
 				b.ReportMetric(time.Since(cut).Seconds()*1000, "ms-after-cut")
 				b.ReportMetric(float64(tallying.Nanoseconds())/rows, "ns/row-before-cut")

@@ -90,10 +90,10 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/allowance/allowance.go", "if b.credit <= 1 {", "if false {"},
 		},
 		"leave more open than its limits and the cap": {
-			{"../../core/council/allowance/draws.go", "uint64(m.cap)+1", "uint64(m.cap)+9"},
+			{"../../core/council/allowance/draws.go", "uint64(m.cap) + 1", "uint64(m.cap) + 9"},
 		},
 		"include one that is by itself over every mandate": {
-			{"../../core/council/allowance/draws.go", " || !new(exposure.Sums).HasRoom(part, m.Limits)", ""},
+			{"../../core/council/allowance/draws.go", " && new(exposure.Sums).HasRoom(part, p.limits)", ""},
 		},
 		"draw on the allowance of a mandate that has ended": {
 			{"../../core/council/allowances.go", "return CauseMandate", "return NoCause"},

@@ -13,7 +13,6 @@ package allowance
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -52,21 +51,21 @@ func (b Book) Earned() uint64 { return b.earned }
 
 // After returns the book with a committed cycle's draws, which may be nil.
 func (b Book) After(d *Draws) Book {
-	if d == nil || len(d.taken) == 0 {
+	if d == nil {
 		return b
 	}
-	drawn := make(map[exposure.ID]protocol.Limits, len(b.drawn)+len(d.taken))
+	drawn := make(map[exposure.ID]protocol.Limits, len(b.drawn))
 	maps.Copy(drawn, b.drawn)
-	for id, amounts := range d.taken {
-		drawn[id] = plus(drawn[id], amounts)
+	for venue, parties := range d.parties {
+		for member, p := range parties {
+			if id := (exposure.ID{Venue: protocol.Venue(venue), Member: protocol.Member(member)}); p.taken != (exposure.Sums{}) {
+				p.taken.Add(sumsOf(drawn[id]))
+				drawn[id] = p.taken.Saturated()
+			}
+		}
 	}
 	b.drawn = drawn
 	return b
-}
-
-// plus stops at 2^64-1.
-func plus(a, b protocol.Limits) protocol.Limits {
-	return protocol.Limits{Cash: a.Cash + min(b.Cash, math.MaxUint64-a.Cash), Face: a.Face + min(b.Face, math.MaxUint64-a.Face)}
 }
 
 // Append appends the book's encoding.

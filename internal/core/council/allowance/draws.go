@@ -45,53 +45,73 @@ func (d *Deal) mandate(id exposure.ID) mandate {
 
 // Draws is what one cycle's trades take of the allowances.
 type Draws struct {
-	deal   Deal
-	counts *exposure.Counts
-	taken  map[exposure.ID]protocol.Limits
+	deal    Deal
+	counts  *exposure.Counts
+	parties exposure.ByVenue[party]
+}
+
+// A party is one member's standing with one venue, once a trade has asked for it. A backlog may ask millions of times.
+type party struct {
+	known  bool
+	limits protocol.Limits
+	// allowance bounds what was drawn before this cycle and what it has taken. Those earlier draws may
+	// still be open after a lapse has forgotten them, so ceiling bounds all that is open.
+	allowance, ceiling protocol.Limits
+	drawn, taken       exposure.Sums
 }
 
 // Begin takes the counts of all that has room in the cycle, and leaves them as they are.
 func (d *Deal) Begin(counts *exposure.Counts) *Draws {
-	return &Draws{deal: *d, counts: counts.Clone(), taken: map[exposure.ID]protocol.Limits{}}
+	return &Draws{deal: *d, counts: counts.Clone()}
+}
+
+func (d *Draws) party(venue protocol.Venue, member protocol.Member) *party {
+	p := d.parties.At(venue, member)
+	if !p.known {
+		id := exposure.ID{Venue: venue, Member: member}
+		m := d.deal.mandate(id)
+		*p = party{
+			known: true, limits: m.Limits, drawn: sumsOf(d.deal.book.drawn[id]),
+			allowance: m.times(min(d.deal.book.earned, uint64(m.cap))), ceiling: m.times(uint64(m.cap) + 1),
+		}
+	}
+	return p
 }
 
 // Accept takes the cycle's next trade that was over, and reports whether both parties can cover it.
 // A party that still has room for it uses that, and needs no allowance.
 func (d *Draws) Accept(t *exposure.Trade) bool {
-	if d.deal.ended.Stops(t) {
-		return false
-	}
 	d.counts.Seek(t.Mandates)
 	accounts := d.counts.Of(t.Venue)
-	hasRoom := func(id exposure.ID, part exposure.Sums) bool {
-		return accounts[id.Member].HasRoom(part, exposure.Lower(accounts[id.Member].Limits, d.deal.mandate(id).Limits))
-	}
 	for member, part := range d.counts.Parts(&t.Terms) {
-		if id := (exposure.ID{Venue: t.Venue, Member: member}); !hasRoom(id, part) && !d.covers(id, part) {
+		if p, a := d.party(t.Venue, member), &accounts[member]; !p.hasRoom(a, part) && !p.covers(a, part) {
 			return false
 		}
 	}
+	if d.deal.ended.Stops(t) {
+		return false
+	}
 	for member, part := range d.counts.Parts(&t.Terms) {
-		if id := (exposure.ID{Venue: t.Venue, Member: member}); hasRoom(id, part) {
-			accounts[member].Add(part)
+		if p, a := d.party(t.Venue, member), &accounts[member]; p.hasRoom(a, part) {
+			a.Add(part)
 		} else {
-			d.taken[id] = plus(d.taken[id], part.Saturated())
+			p.taken.Add(part)
 		}
 	}
 	return true
 }
 
-// covers reports whether a party's part of a trade is within its limits by itself, and within what is left of its allowance.
-func (d *Draws) covers(id exposure.ID, part exposure.Sums) bool {
-	m := d.deal.mandate(id)
-	times := min(d.deal.book.earned, uint64(m.cap))
-	if times == 0 || !new(exposure.Sums).HasRoom(part, m.Limits) {
-		return false
-	}
-	open := d.counts.Get(id.Venue, id.Member).Sums
-	open.Add(sumsOf(d.taken[id]))
-	// What was drawn before the allowances last lapsed may still be open, and the cap bounds that too.
-	return sumsOf(plus(d.deal.book.drawn[id], d.taken[id])).HasRoom(part, m.times(times)) && open.HasRoom(part, m.times(uint64(m.cap)+1))
+// hasRoom goes by the limits at the trade's place, which the account has, and by those in force.
+func (p *party) hasRoom(a *exposure.Account, part exposure.Sums) bool {
+	return a.HasRoom(part, exposure.Lower(a.Limits, p.limits))
+}
+
+// covers reports whether the party's part of a trade is within its limits by itself, and within what is left of its allowance.
+func (p *party) covers(a *exposure.Account, part exposure.Sums) bool {
+	drawn, open := p.drawn, a.Sums
+	drawn.Add(p.taken)
+	open.Add(p.taken)
+	return drawn.HasRoom(part, p.allowance) && open.HasRoom(part, p.ceiling) && new(exposure.Sums).HasRoom(part, p.limits)
 }
 
 // times returns a multiple of the limits. One that passes 64 bits is no limit.
