@@ -338,7 +338,9 @@ func (j *judge) wrongInItself(e *entry, row proto.Message, refusal *pb.Refusal, 
 	earned, known := earns(j.newest(e.Got)), int(e.request.(interface{ GetPass() *pb.Pass }).GetPass().GetEdition())
 	if refusal.GetReason() == "NOT_READY" {
 		j.hold(sdkConfigVersions, "a row is put off only for what a configuration version before the auth token's would not know",
-			slices.ContainsFunc(j.net.configVersions[:min(known, len(j.net.configVersions))], func(ed *configVersion) bool { return dated(earns(ed)) }), e, row)
+			slices.ContainsFunc(j.net.configVersions[:min(known, len(j.net.configVersions))], func(ed *configVersion) bool {
+				return dated(earns(ed)) || earns(ed) == "BAD_MODIFICATION"
+			}), e, row)
 		return true
 	}
 	if !atTheDoor(earned) && !atTheDoor(refusal.GetReason()) {

@@ -73,14 +73,17 @@ func (g *grant) times(n uint64) *grant {
 	return &grant{Mandate: &pb.Mandate{CashLimit: times(g.CashLimit), FaceLimit: times(g.FaceLimit)}}
 }
 
+// neverOpen reports whether a trade certainly took no room. One that version 3 queued may have had room until its mandate ended.
+func neverOpen(t *trade) bool { return over(t) && len(t.queued) == 0 }
+
 // openAhead returns the least and the most that a trade can have been judged beside.
 func (j *judge) openAhead(member string, t *trade, all []*trade) (least, most exposure) {
 	for _, other := range all {
-		if other == t || over(other) || other.final.Cycle < t.first || j.before(member, t, other) {
+		if other == t || neverOpen(other) || other.final.Cycle < t.first || j.before(member, t, other) {
 			continue
 		}
 		most = most.plus(j.exposureOf(member, other))
-		if other.first < t.first || within(other) && j.before(member, other, t) && !j.mayHaveDrawn(other) {
+		if other.opens() < t.first && !over(other) || len(other.queued) == 0 && within(other) && j.before(member, other, t) && !j.mayHaveDrawn(other) {
 			least = least.plus(j.exposureOf(member, other))
 		}
 	}
@@ -91,11 +94,14 @@ func (j *judge) openAhead(member string, t *trade, all []*trade) (least, most ex
 func (j *judge) allowances() {
 	byMandate := map[mandateID][]*trade{}
 	for id, t := range j.obligations() {
-		if id.venue != "" && j.hasAllowances(t.first) {
+		if id.venue == "" {
+			continue
+		}
+		if j.hasAllowances(t.first) {
 			j.hold(limitsHold, "from version 4 nothing is queued", len(t.queued) == 0, id)
-			for _, key := range mandatesOf(t) {
-				byMandate[key] = append(byMandate[key], t)
-			}
+		}
+		for _, key := range mandatesOf(t) { // What an earlier version has left open takes room too.
+			byMandate[key] = append(byMandate[key], t)
 		}
 	}
 	// These count the parties for which a rejected trade can have been over, and those that can have had no cover for it.
@@ -103,6 +109,9 @@ func (j *judge) allowances() {
 	for id, all := range byMandate {
 		byCycle := map[uint64][]*trade{}
 		for _, t := range all {
+			if !j.hasAllowances(t.first) {
+				continue
+			}
 			byCycle[t.first] = append(byCycle[t.first], t)
 			if j.heldToLimit(id, t, all) {
 				mayBeOver[t]++
@@ -165,12 +174,12 @@ func (j *judge) drawIn(id mandateID, cycle uint64, all []*trade, drawn *draws) (
 	var open, accepted, mayBeAccepted, room exposure
 	var grants []*grant
 	for _, t := range all {
-		if t.first > cycle || t.final.Cycle < cycle || over(t) {
+		if t.first > cycle || t.final.Cycle < cycle || neverOpen(t) {
 			continue
 		}
 		own := j.exposureOf(id.member, t)
 		mayBeOpen = mayBeOpen.plus(own)
-		if within(t) {
+		if within(t) && (len(t.queued) == 0 || t.opens() < cycle) {
 			open = open.plus(own)
 		}
 		if t.first < cycle {

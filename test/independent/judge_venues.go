@@ -337,7 +337,8 @@ func (j *judge) mandateLimits() {
 		for cycle, limit := range highest {
 			var open exposure
 			for _, t := range all {
-				if within(t) && t.opens() <= cycle && cycle <= t.final.Cycle {
+				// From version 4 a cycle's own trades come after its queue, and allowances judges them.
+				if within(t) && t.opens() <= cycle && cycle <= t.final.Cycle && (t.first < cycle || !j.hasAllowances(cycle)) {
 					open = open.plus(j.exposureOf(id.member, t))
 				}
 			}
