@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// roundStands is how many times as long as a round of a scrub took it stands for a new one. Anybody may ask for one, and can so keep the disks busy only for a part of the time.
-const roundStands = 3
+// roundRests is how many times as long as a round of a scrub took it puts off one that is asked for. Anybody may ask for one, and can so keep the disks busy only for a part of the time.
+const roundRests = 3
 
 // rounds says how lately a scrub has read all of its days.
 type rounds struct {
@@ -61,10 +61,10 @@ func (c *checkpoints) scrubArchivedRound(ctx context.Context) (err error) {
 func (r *rounds) wholeSince(t time.Time, soon chan<- struct{}) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.whole && !r.began.Before(t) || time.Since(r.ended) < roundStands*r.ended.Sub(r.began) {
-		return r.whole
+	if r.whole && !r.began.Before(t) {
+		return true
 	}
-	if r.reading.IsZero() {
+	if r.reading.IsZero() && time.Since(r.ended) >= roundRests*r.ended.Sub(r.began) {
 		select {
 		case soon <- struct{}{}:
 		default:

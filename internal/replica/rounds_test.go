@@ -51,3 +51,16 @@ func TestABlobThatNoCheckpointNamesYetIsReadToo(t *testing.T) {
 		t.Error("the scrub has passed over it")
 	}
 }
+
+// A file may rot just after a round has read it.
+func TestAnEarlierRoundVouchesForNothingThoughItPutsOffTheNext(t *testing.T) {
+	now, soon := time.Now(), make(chan struct{}, 1)
+	r := rounds{began: now.Add(-2 * time.Hour), ended: now.Add(-time.Hour), whole: true}
+	if r.wholeSince(now, soon) || len(soon) > 0 {
+		t.Errorf("an hour after an hour's round, the node vouches for it or is asked for %d more", len(soon))
+	}
+	r.began = now.Add(-61 * time.Minute)
+	if r.wholeSince(now, soon) || len(soon) == 0 {
+		t.Errorf("an hour after a minute's round, the node vouches for it or is asked for %d more", len(soon))
+	}
+}

@@ -140,8 +140,10 @@ func (o Options) judge(t testing.TB, report check.Report, failure error) error {
 	var broken error
 	switch beyond := func(f check.Finding) bool { return f.Violations > f.Unfinished }; {
 	case !o.brokenBy(report):
-	case failure == nil, slices.ContainsFunc(report.Findings, beyond):
-		broken = fmt.Errorf("THE RECORD BREAKS A PROMISE:\n%s", report)
+	case failure == nil:
+		broken = errors.New(report.String())
+	case slices.ContainsFunc(report.Findings, beyond):
+		broken = fmt.Errorf("THE RECORD BREAKS A PROMISE, unless calls that were never answered explain all of this:\n%s", report)
 	default:
 		failure = fmt.Errorf("%w\nthe record shows only unfinished work:\n%s", failure, report)
 	}

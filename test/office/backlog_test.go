@@ -9,9 +9,9 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Three authorities must read a shard's later cycles from their peers.
+// Only version 3 queues a trade for room. Three authorities must read a shard's later cycles from their peers.
 func TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom(t *testing.T) {
-	m := open(t, 2)
+	m := openAt(t, 3, 2, 2)
 	venue := m.admitVenue(100_000)
 	m.mandate(m.ada, 100, 0)
 	m.mandate(m.bob, protocol.NoLimit, protocol.NoLimit)

@@ -4,6 +4,7 @@ package operators
 
 import (
 	"context"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -34,7 +35,8 @@ func rehearse(t *testing.T, seeded bool) {
 	g.Origin = time.Now().UnixMilli()
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}}
 	g.Securities = []string{"XS0000000009"}
-	must(t, localnet.LayOut(w.public.dir, g, w.freshHosts()))
+	addresses := w.freshHosts()
+	must(t, localnet.LayOut(w.public.dir, g, addresses))
 	start := func(name string) (members party) {
 		hosts, members := w.newParty(name), w.newParty(name+"-members")
 		for _, p := range []party{hosts, members} {
@@ -43,6 +45,11 @@ func rehearse(t *testing.T, seeded bool) {
 		for _, id := range localnet.All() {
 			w.nodes[id] = hosts.start(id)
 		}
+		// A command gives up at once if every node refuses its connection.
+		w.await("a node to listen", func(context.Context) bool {
+			conn, err := net.Dial("tcp", addresses[0][0].API)
+			return err == nil && conn.Close() == nil
+		})
 		return members
 	}
 	sign := func(p party, id string) string {
