@@ -459,3 +459,4 @@ One change touched no test's text. Every test that names no version moved from v
 So no market under random faults ran on version 3 or left it. `-switch 3` now does, and so do two in three of the new simulated seeds that switch.
 
 `TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom` is about lending a queue's room, and is pinned to version 3. `TestATrialsTradeIsVoidOnACopyOfItsFolder` sent its trade before any node listened, on a busy host, and now waits for one. Neither change has had a second reader.
+That reader then corrected the judge for such a switch, after [a run that failed](twelfth-hunt-promises.md#finds). That change has had no second reader.

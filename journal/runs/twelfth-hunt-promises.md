@@ -15,6 +15,12 @@ Every seed was new, and no run was repeated. The host was overloaded throughout,
 | 3c7839e4 | simulated, `-only dusk` | 12 from 816610209 | three nights of 120 cycles, and three on version 3 | kept |
 | 3c7839e4 | simulated, `-only disaster` | 9 from 187961600 | | kept |
 | 3c7839e4, with `-switch 3` added | simulated, `-only switch` | 10 from 628011832 | from version 3 to 4 | kept |
+| 3c7839e4 | simulated | 45 from 620159684 | 30 markets, six disasters, five dusks and four runs of days | kept |
+| 3c7839e4 | the market with `-faults liars`, real processes | 418893727 | seven faults, 37,594 obligations | kept |
+| 3e1887bd | `replay` of `messy` with random faults, 40% by venues and 30% as sides; `check`, export and audit | 520557104 | 158 fault steps, 60,680 obligations | kept |
+| 3e1887bd | the market with `-switch 3 -faults basic`, real processes | 575581111 | eight faults, 14,855 obligations | **failed G5, V2 and V3**, by [the judge's mistakes](#finds) |
+| 3e1887bd | `-play clerks -faults basic`, real processes | 283642572 | eight faults, 446 commands | kept |
+| 3e1887bd | simulated: dusk, switch, disaster, and any | 8 from 905507097, 8 from 967060939, 4 from 77113288, 24 from 372897259 | | kept |
 
 ## The promises
 
@@ -25,7 +31,7 @@ The brief has five, which are the rulebook's 1 to 5. [The rulebook](../../docs/R
 | 1 to 5: one certificate, saved once, nothing made or lost, locks, order | every replay and market |
 | 6 to 17, 19, 20, 22; B1 to B5, B7; D1 to D3, D5; P1 to P5, P7; H1 to H4, H6; V1 to V7; G1 to G5; R1 to R5; W1; A1 to A3 | the market |
 | Q1, Q2, and the commands' exit codes | the clerks |
-| 21, a lost worker | a replay with workers, and some simulated seeds |
+| 18, failed syncs; 21, a lost worker; D4, D6, L1, L2 and G6, which need a run of days | a few simulated seeds each, and no real processes |
 | A7, a recovery; G7, a switch | simulated seeds |
 
 Version 4's new rules were met as follows.
@@ -39,10 +45,21 @@ Version 4's new rules were met as follows.
 | 9, A5: a newly started council | Everything was killed at once, and service came back. | No rule of the judge says that such a council must wait for a ledger, and no run restored a whole group. |
 | B4: times of finality | 14,299 times that were equal at all replicas, and 234 that were no later than three replicas' commit. | The bound of 10 s after restarts, and a time that is left out. |
 
-**No run exercised** 18 (failing disks on real processes), B6, L3, L4, P6, H5, G8, G9, R6, W2, A4 to A6 or A8, nor the brief's scale and its five-minute window.
-D4, D6, L1, L2 and G6 need a run of days, which only one simulated seed in twelve plays. Those have only [their own tests](../../docs/reference/TESTS.md).
+**No run exercised** B6, L3, L4, P6, H5, G8, G9, R6, W2, A4 to A6 or A8, nor the brief's scale and its five-minute window.
+Those have only [their own tests](../../docs/reference/TESTS.md).
 
 ## Finds
 
-No record broke a promise. The independent check switched only from version 1 to 2, so nothing had judged the switch to 4 under random faults. It now does.
+No record showed a broken promise. The independent check switched only from version 1 to 2, so nothing had judged the switch to 4 under random faults. It now does.
 The rulebook said that the audit checks an excuse of netting's budget, which in version 4 it only lists. That sentence is corrected.
+
+The first such switch on real processes failed three promises, in the first two cycles of version 4. Examples of each were worked out by hand from the record, and the service was right in them.
+
+| the judge said | the record shows | the judge's mistake |
+| --- | --- | --- |
+| 14 trades were rejected as over a limit that they cannot have passed (V2, V3). | In cycle 9, version 3's queue had all 4,000 of the seller's limit. In cycle 8 it had 1,500 of a buyer's 2,000, until a revocation. | It counted only version 4's trades as open. |
+| 5,000 were open against a limit of 4,000 (V2). | The queue got 4,000. The limit then rose to 13,000, and a new trade took 1,000. | It held a new trade to the limit under which the queue got room. |
+| A node that lagged put off a side that is always wrong (G5). | Its reason would have been `BAD_MODIFICATION`, which [the specification](../../spec/motions.md) has such a node put off. | Its list lacked that reason, also without a switch. |
+
+9bd08a97 mends the judge, which then passes the same record. Its rules for a network that starts on version 4 are unchanged but for that reason. The same model changed the judge, and nobody else has read that change.
+No test in CI plays a switch from version 3, and none of the simulated seeds had shown these mistakes.
