@@ -364,8 +364,9 @@ func (d *rescue) restore(ctx context.Context) error {
 			return err
 		}
 	}
-	for d.known().holder(groups[d.lost][0]).Address != d.heirs[0].Change.Info.APIAddress && sleep(ctx, cycle/10) {
-		d.learn(ctx, groups[(d.lost+1)%3][0])
+	others := groups[(d.lost+1)%3] // Any one of them may be the node that the newcomer has replaced.
+	for turn := 0; d.known().holder(groups[d.lost][0]).Address != d.heirs[0].Change.Info.APIAddress && sleep(ctx, cycle/10); turn++ {
+		d.learn(ctx, others[turn%len(others)])
 	}
 	if d.newcomer != nil {
 		return d.newcomer.Seat(ctx, d.client)
