@@ -1,7 +1,7 @@
 # A twelfth hunt: the promises under faults
 
 A model that wrote none of the code listed the promises, recorded what clients sent and got back while nodes failed under load, and had each record judged.
-Every seed was new, and no run was repeated. The host was overloaded throughout, so no time here means anything. [Its reading of the changed tests](13-changed-tests.md#the-second-reading-of-the-changes-since-68e3ceba) is apart.
+Every seed was new, and only the two failures were tried again, each after its cause was mended. The host was overloaded throughout, so no time here means anything. [Its reading of the changed tests](13-changed-tests.md#the-second-reading-of-the-changes-since-68e3ceba) is apart.
 
 ## The runs
 
@@ -21,6 +21,10 @@ Every seed was new, and no run was repeated. The host was overloaded throughout,
 | 3e1887bd | the market with `-switch 3 -faults basic`, real processes | 575581111 | eight faults, 14,855 obligations | **failed G5, V2 and V3**, by [the judge's mistakes](#finds) |
 | 3e1887bd | `-play clerks -faults basic`, real processes | 283642572 | eight faults, 446 commands | kept |
 | 3e1887bd | simulated: dusk, switch, disaster, and any | 8 from 905507097, 8 from 967060939, 4 from 77113288, 24 from 372897259 | | kept |
+| 9bd08a97 | the market with `-switch 3 -faults basic`, real processes | 920228446 | eight faults, 12,777 obligations | kept |
+| 9bd08a97 | `replay` of `messy`, as at 3e1887bd | 712554214 | 109 fault steps, 60,680 obligations | kept |
+| 9bd08a97 | simulated: dusk, switch and disaster | 8 from 506121297, 12 from 208300262, 4 from 420236128 | | kept |
+| 9bd08a97 | simulated | 20 from 175592093 | | 19 kept; **175592112 failed**, by [the driver's mistake](#finds) |
 
 ## The promises
 
@@ -63,3 +67,6 @@ The first such switch on real processes failed three promises, in the first two 
 
 9bd08a97 mends the judge, which then passes the same record. Its rules for a network that starts on version 4 are unchanged but for that reason. The same model changed the judge, and nobody else has read that change.
 No test in CI plays a switch from version 3, and none of the simulated seeds had shown these mistakes.
+
+Seed 175592112 replaced titlenet/0 and then lost the council. The recovery worked, and the new council settled every cycle, but the checker never learnt its addresses.
+It asked only titlenet/0 for the handover, 1,157 times at the retired address. It now asks each node of that group in turn. The seed then deals the same faults, recovers from the same block, and passes.
