@@ -122,6 +122,8 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [108 What to deposit](108-what-to-deposit.md) | The console's figure is funding's sums over the carried list, counted apart from the cycle | Sums at the commit; each member's own count (both reasoned) | It is exact, and costs a cycle nothing | |
 | [100 Kinds of rows and of changes](100-kinds-of-rows-and-changes.md) | One `RowKind` with exhaustive switches, and one table of changes | A type for each kind; the `exhaustive` linter (both reasoned) | No byte changes, and intake is as fast |
 | [100a A newly started council](100a-a-newly-started-council.md) | It confirms nothing until a ledger, or three peers, have answered | Waiting in every group; refusing every write meanwhile (both reasoned) | Holds and revocations must still land |
+| [109 Where the time goes](109-where-the-time-goes.md) | Measure each phase on 15 hosts before choosing what to speed up | Guess from one host | 30 million are final in 1.4 s, 29 s with a new issue, and 307 s after a false outage. | 889bd1e9 |
+| [109a The close of a record day](109a-the-close-of-a-record-day.md) | An earlier run on 15 hosts, with faults | An earlier draft and a wider window | Finality was 2.3 to 24 s. | 0579c5ac |
 | [110 The ground of version 4](110-the-ground-of-version-4.md) | Pin old netting by digests, list excuses in the audit, and probe for outdated peers | Keep each search for ever; a mark in the handshake | The digests run 94% of netting. | 889bd1e9 |
 
 ## Bugs
@@ -180,6 +182,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [A twelfth hunt](runs/twelfth-hunt-gateway-and-payments.md) | The gateway's seal and payments without ids, on real processes |
 | [A twelfth hunt: kinds and allowances](runs/twelfth-hunt-kinds-and-allowances.md) | Free deliveries, payments alone and mandates' allowances, on real processes |
 | [A twelfth hunt: reading](runs/twelfth-hunt-reading.md) | Version 4's replicated code, where its changes meet, and random stories beside 68e3ceba |
+| [The first full run of version 4](runs/first-full-run-of-version-4.md) | Each failure on an overloaded host, and the bug that one of them showed |
 | [Full runs after the fixes](runs/full-runs-after-the-fixes.md) | Each test that failed in them, with its cause, and the tests that are run by hand |
 | [Tests that fail now and then](runs/tests-that-fail-now-and-then.md) | Many runs on oversubscribed cores, and the cause of each failure |
 | [Full runs of version 2](runs/full-runs-of-version-2.md) | The long suites on a host that lost most of its cores, each failure, and what the new guards cost |
