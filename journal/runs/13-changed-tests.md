@@ -458,6 +458,6 @@ It found no fault test whose seed, timing or limit was changed to make it pass, 
 One change touched no test's text. Every test that names no version moved from version 3 to 4, and the independent check switched only from 1 to 2.
 So no market under random faults ran on version 3 or left it. `-switch 3` now does, and so do two in three of the new simulated seeds that switch.
 
-`TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom` is about lending a queue's room, and is pinned to version 3. `TestATrialsTradeIsVoidOnACopyOfItsFolder` sent its trade before any node listened, on a busy host, and now waits for one. Neither change has had a second reader.
+`TestAWaiterBehindAHaltSettlesAfterTheLaterTradeThatHasItsRoom` is about lending a queue's room, and is pinned to version 3. `TestATrialsTradeIsVoidOnACopyOfItsFolder` sent its trade before any node listened, on a busy host, and now waits for one. The model that read the others found both as strict: neither changes a fault, a limit or a check.
 That reader then corrected the judge for such a switch, after [a run that failed](twelfth-hunt-promises.md#finds). That change has had no second reader.
 That reader then corrected the judge for such a switch, after [a run that failed](twelfth-hunt-promises.md#finds). It also had the driver of a disaster ask every node of a group for the handover, with the same limits. Those two changes have had no second reader.

@@ -25,6 +25,8 @@ Every seed was new, and only the two failures were tried again, each after its c
 | 9bd08a97 | `replay` of `messy`, as at 3e1887bd | 712554214 | 109 fault steps, 60,680 obligations | kept |
 | 9bd08a97 | simulated: dusk, switch and disaster | 8 from 506121297, 12 from 208300262, 4 from 420236128 | | kept |
 | 9bd08a97 | simulated | 20 from 175592093 | | 19 kept; **175592112 failed**, by [the driver's mistake](#finds) |
+| dcfa2db0 | `replay` of `messy`, as before but of 30 cycles | 324276608 | 97 fault steps, 45,510 obligations | kept |
+| dcfa2db0 | simulated | 16 from 76936958 | | kept |
 
 ## The promises
 
