@@ -12,3 +12,12 @@
 | `TestATrialsTradeIsVoidOnACopyOfItsFolder` | It sent before any node listened. | It waits for one. |
 | `TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp`, `TestChangesOfRules`, `TestChangesOfMembersAndSecurities`, `TestTheConsoleSaysWhatItDoesNotKnow`, `TestStatusSaysWhatCyclesWaitFor`, `TestShortRun` | Each gave up waiting. Where the output shows it, cycles of a second or less had fallen minutes behind. We put that down to the load, and did not trace it. | Nothing was changed. |
 | `TestANetworkOfTheLastReleaseRollsToTheLatestVersion`, twice | Finality took 4.0 and 5.5 s, in cycles of 4 s. That cut the load short, so one record has 2,094 unanswered rows, and balances that it cannot explain. | Nothing was changed. |
+
+## The second run
+
+`.ci/run` at 947fe18c, with nothing else running. Every test that had given up waiting passed.
+
+| failure | cause | what was done |
+| --- | --- | --- |
+| `TestLimitsAreCountedAlikeAfterARestartAndARebuild`, every time | It lowers a limit to one cent while 1,000 are open, and wanted an allowance to cover one more. [The cap now bounds what is open](../bugs/cap-forgets-open-draws.md). | It wants the rejection. |
+| `TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce/0856bba` | Once one peer was refused, it forbade a link with any. Each link with 0856bba [lasts one round trip](../110-the-ground-of-version-4.md#refusing-outdated-releases). | It waits for each peer's refusal in the log, and then forbids any link as before. |

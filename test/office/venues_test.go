@@ -183,8 +183,8 @@ func seeWhatIsLeft(t *testing.T, version int) {
 // The five authorities that settle in the end have all restarted, and one of them has lost its disk.
 func TestLimitsAreCountedAlikeAfterARestartAndARebuild(t *testing.T) {
 	m, venue, over := countAfterARebuild(t, protocol.Version)
-	// After a halt the allowance covers it, even under the limit of one cent.
-	m.reach(venue, over, client.Settled)
+	// No allowance can cover it, since more is open than the cap allows under the limit of one cent.
+	m.want("the trade that was over", m.reach(venue, over, client.Rejected).Reason, "OVER_MANDATE")
 }
 
 func TestAQueueIsCountedAlikeAfterARestartAndARebuild(t *testing.T) {

@@ -96,11 +96,12 @@ func (r *roll) removeNewMarks() {
 }
 
 func (r *roll) wantNoLinkWithItsGroup(id protocol.NodeID) {
-	r.awaitLog(r.LogPath(id), outdated)
 	var others []protocol.NodeID
 	for i := range id.Group().Size() {
 		if peer := id.Group().Node(i); peer != id {
 			others = append(others, peer)
+			// A link with 0856bba lasts until its answer to the first call.
+			r.awaitLog(r.LogPath(id), fmt.Sprintf(` peer=%d address=%s err="%s`, int(peer), r.Network().Node(peer).PeerAddress, outdated))
 		}
 	}
 	r.wantUnheard(id, others...)
