@@ -462,4 +462,4 @@ So no market under random faults ran on version 3 or left it. `-switch 3` now do
 That reader then corrected the judge for such a switch, after [a run that failed](twelfth-hunt-promises.md#finds). That change has had no second reader.
 That reader then corrected the judge for such a switch, after [a run that failed](twelfth-hunt-promises.md#finds). It also had the driver of a disaster ask every node of a group for the handover, with the same limits. Those two changes have had no second reader.
 
-Two tests were changed after they failed in [the second full run](first-full-run-of-version-4.md#the-second-run): `TestLimitsAreCountedAlikeAfterARestartAndARebuild` and `wantNoLinkWithItsGroup`.
+Two tests were changed after they failed in [the second full run](first-full-run-of-version-4.md#the-second-run): `TestLimitsAreCountedAlikeAfterARestartAndARebuild` and `wantNoLinkWithItsGroup`. A model that wrote neither read the first attempt, and both now follow its advice.

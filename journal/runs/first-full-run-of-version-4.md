@@ -19,5 +19,5 @@
 
 | failure | cause | what was done |
 | --- | --- | --- |
-| `TestLimitsAreCountedAlikeAfterARestartAndARebuild`, every time | It lowers a limit to one cent while 1,000 are open, and wanted an allowance to cover one more. [The cap now bounds what is open](../bugs/cap-forgets-open-draws.md). | It wants the rejection. |
-| `TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce/0856bba` | Once one peer was refused, it forbade a link with any. Each link with 0856bba [lasts one round trip](../110-the-ground-of-version-4.md#refusing-outdated-releases). | It waits for each peer's refusal in the log, and then forbids any link as before. |
+| `TestLimitsAreCountedAlikeAfterARestartAndARebuild`, every time | It lowers a limit to one cent while 1,000 are open, and wanted an allowance to cover one more. [The cap now bounds what is open](../bugs/cap-forgets-open-draws.md). | It lowers the limit to ten cents, and wants the same. A first cure wanted the rejection, and its second reader found a race in that. |
+| `TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce/0856bba` | Once one peer was refused, it forbade a link with any. Each link with 0856bba [lasts one round trip](../110-the-ground-of-version-4.md#refusing-outdated-releases). | For that release it waits for each peer's refusal in the log, and then forbids any link as before. Nothing checks how long the first link lasts. |

@@ -182,13 +182,13 @@ func seeWhatIsLeft(t *testing.T, version int) {
 
 // The five authorities that settle in the end have all restarted, and one of them has lost its disk.
 func TestLimitsAreCountedAlikeAfterARestartAndARebuild(t *testing.T) {
-	m, venue, over := countAfterARebuild(t, protocol.Version)
-	// No allowance can cover it, since more is open than the cap allows under the limit of one cent.
-	m.want("the trade that was over", m.reach(venue, over, client.Rejected).Reason, "OVER_MANDATE")
+	m, venue, over := countAfterARebuild(t, protocol.Version, 10)
+	// After a halt the allowance covers it, even under a limit of ten cents. Under a lower one, more would be open than the cap allows.
+	m.reach(venue, over, client.Settled)
 }
 
 func TestAQueueIsCountedAlikeAfterARestartAndARebuild(t *testing.T) {
-	m, venue, over := countAfterARebuild(t, 3)
+	m, venue, over := countAfterARebuild(t, 3, 1)
 	// After a halt it waits, for the room that the failing trade holds.
 	m.want("that the trade that was over is queued", m.reach(venue, over, client.Carried).Queued(), "true")
 	_, err := m.ada.RevokeMandate(m.ctx, exchange)
@@ -196,7 +196,7 @@ func TestAQueueIsCountedAlikeAfterARestartAndARebuild(t *testing.T) {
 	m.want("the trade that was over", m.reach(venue, over, client.Rejected).Reason, "OVER_MANDATE")
 }
 
-func countAfterARebuild(t *testing.T, version int) (_ *market, venue *client.Handle, over protocol.Obligation) {
+func countAfterARebuild(t *testing.T, version int, lastLimit uint64) (_ *market, venue *client.Handle, over protocol.Obligation) {
 	m := openAt(t, version, 0, 2)
 	venue = m.admitVenue(100_000)
 	m.mandate(m.ada, 1000, 0)
@@ -210,7 +210,7 @@ func countAfterARebuild(t *testing.T, version int) (_ *market, venue *client.Han
 	m.submit(venue, over)
 	m.mandate(m.ada, 1500, 0)
 	m.submit(venue, raised)
-	m.mandate(m.ada, 1, 0)
+	m.mandate(m.ada, lastLimit, 0)
 
 	council := localnet.All()[:protocol.Authorities]
 	m.killAll(council)

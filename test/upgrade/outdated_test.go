@@ -96,11 +96,15 @@ func (r *roll) removeNewMarks() {
 }
 
 func (r *roll) wantNoLinkWithItsGroup(id protocol.NodeID) {
+	r.awaitLog(r.LogPath(id), outdated)
 	var others []protocol.NodeID
 	for i := range id.Group().Size() {
 		if peer := id.Group().Node(i); peer != id {
 			others = append(others, peer)
-			// A link with 0856bba lasts until its answer to the first call.
+		}
+	}
+	for _, peer := range others {
+		if r.Network().Original().ProtocolVersion() > protocol.FirstVersion { // A link with 0856bba lasts until its answer to the first call.
 			r.awaitLog(r.LogPath(id), fmt.Sprintf(` peer=%d address=%s err="%s`, int(peer), r.Network().Node(peer).PeerAddress, outdated))
 		}
 	}
