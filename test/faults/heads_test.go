@@ -217,8 +217,14 @@ func TestACouncilThatGoesOnOutOfReachIsFoundOutHoweverFarItGets(t *testing.T) {
 		s.must(s.Local.Partition(authorities...))
 		s.start(authorities...)
 		s.becomeStranger(protocol.Council)
-		for far := s.height(authorities...) + 160; s.height(authorities...) < far; {
-			s.pad(protocol.Council)
+		// The council orders these, and answers none until it has heard a ledger.
+		far := s.height(authorities...) + 160
+		for giveUp := time.Now().Add(10 * time.Minute); s.height(authorities...) < far; {
+			ctx, cancel := context.WithTimeout(s.ctx, 200*time.Millisecond)
+			err := s.padCouncil(ctx)
+			if cancel(); err == nil || time.Now().After(giveUp) {
+				s.failf("at height %d of %d, a request gets the error %v", s.height(authorities...), far, err)
+			}
 		}
 		if bases := s.bases(authorities); slices.Max(bases) > 1 {
 			s.failf("the logs begin at %v before any ledger has answered", bases)
@@ -277,6 +283,28 @@ func TestAForkOfTheCouncilGetsIntoNoWorkerAndNoLedger(t *testing.T) {
 	}
 }
 
+// lengthenFork has a council that has heard no ledger save a cancelled trade, which it does not acknowledge, and then confirm seals up to a height.
+func (d *drill) lengthenFork(height uint64) {
+	cancellation := new(d.trade("forked", d.Network.Day(d.next()), 1)).Cancellation()
+	buyer := d.as(cancellation.Buyer)
+	d.must(errors.Join(buyer.SignObligation(&cancellation), d.as(cancellation.Seller).SignObligation(&cancellation)))
+	d.await("the fork to save a trade", func() bool {
+		d.wantNoAnswer(func(ctx context.Context) error {
+			_, err := buyer.Submit(ctx, cancellation)
+			return err
+		})
+		statuses, err := buyer.Status(d.ctx, cancellation.Identity)
+		d.must(err)
+		return statuses[0].State != client.Unknown
+	})
+	for last := (protocol.FolderChange{}); last.Number == 0 || d.height(authorities...) < height; {
+		next := protocol.FolderChange{Number: last.Number + 1, Name: protocol.Hash{1}}
+		_, err := buyer.SealFolder(d.ctx, protocol.FolderID{1}, last, next)
+		d.must(err)
+		last = next
+	}
+}
+
 func forkTheCouncil(t *testing.T, workers int) {
 	rehearse(t, workers, func(d *drill) {
 		s := d.story
@@ -298,8 +326,8 @@ func forkTheCouncil(t *testing.T, workers int) {
 		s.must(s.Local.Partition(authorities...))
 		swap(func(dir string) error { return errors.Join(os.Rename(dir, dir+".true"), os.Rename(dir+".old", dir)) })
 		s.becomeStranger(protocol.Council)
-		for i := 0; workers == 0 && s.height(authorities...) < end+10; i++ {
-			d.save(fmt.Sprint("forked-", i), 1)
+		if workers == 0 {
+			d.lengthenFork(end + 10)
 		}
 		for _, id := range authorities {
 			s.await("any worker to refuse the fork", func() bool { return s.logged(id, "history is not that of its council process") >= workers })

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -199,6 +200,10 @@ func (s *story) pad(g protocol.Group) {
 		s.issue(protocol.Transaction{Ledger: g, Kind: protocol.Burn, ID: rand.Text(), Postings: slices.Repeat([]protocol.Posting{tooMuch}, protocol.MaxPostings)})
 		return
 	}
+	s.must(s.padCouncil(s.ctx))
+}
+
+func (s *story) padCouncil(ctx context.Context) error {
 	name := outsider(0)
 	if len(s.padders) > 0 {
 		name = s.padders[int(s.pads.Add(1))%len(s.padders)]
@@ -211,8 +216,8 @@ func (s *story) pad(g protocol.Group) {
 		}
 		s.must(beneficiary.SignRequest(&requests[i]))
 	}
-	_, err := beneficiary.Reserve(s.ctx, requests...)
-	s.must(err)
+	_, err := beneficiary.Reserve(ctx, requests...)
+	return err
 }
 
 // pauseUntilGivenUp pauses nodes until their peers have closed the links. Until then, all that they miss waits for them in queues.
