@@ -30,7 +30,9 @@ const batchRows = books.BatchRows
 // A streamedBook makes any batch of its obligations on demand, so a benchmark need not hold them.
 type streamedBook struct {
 	rows, shards int
-	batch        func(number int) []netting.Obligation
+	// late is how many blocks a tally gets only after the cut, if that is more than leastLate.
+	late  int
+	batch func(number int) []netting.Obligation
 }
 
 func sharded(s books.Stream, shards int) streamedBook {
@@ -75,13 +77,14 @@ func (s streamedBook) block(height int) []intake.Chunk {
 	return chunks
 }
 
-// lateBlocks is how many blocks a tally gets only after the cut.
-const lateBlocks = 4
+const leastLate = 4
+
+func (s streamedBook) lateBlocks() int { return max(leastLate, s.late) }
 
 func (s streamedBook) blocks() int { return (s.rows/batchRows + s.shards - 1) / s.shards }
 
 // stream gives a tally all that an authority has before the cut, and says how long the tally took.
-// It returns a function that adds the rest, which is each shard's last 4,000 obligations.
+// It returns a function that adds the rest, which is at least each shard's last 4,000 obligations.
 func (s streamedBook) stream(t *Tally) (finish func(), took time.Duration) {
 	blocks := s.blocks()
 	add := func(chunks []intake.Chunk) {
@@ -92,7 +95,7 @@ func (s streamedBook) stream(t *Tally) (finish func(), took time.Duration) {
 	var late [][]intake.Chunk
 	for height := range blocks {
 		chunks := s.block(height)
-		if height >= blocks-lateBlocks {
+		if height >= blocks-s.lateBlocks() {
 			late = append(late, chunks)
 			continue
 		}

@@ -2,11 +2,13 @@ package council
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,14 +94,16 @@ func (n *bareNetwork) step(name string, work func()) {
 func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	c := n.c
 	n.fund(held)
-	n.height = uint64(s.blocks() - lateBlocks - 1)
+	n.height = uint64(s.blocks() - s.lateBlocks() - 1)
 	n.exchange(n.toCouncil(machine.Bulletin{Claim: c.NextDraftStep().Vote}))
 	tally := c.NewTally()
+	tally.Heed(c.Marks())
 	finish, _ := s.stream(tally)
 	for shard := range s.shards {
 		tally.Reached(shard, n.height)
 	}
-	draft := tally.DraftDue()()
+	var draft Draft
+	n.step("draft", func() { draft = tally.DraftDue()() })
 	tally.PassMark(draft)
 	n.step("stage", func() {
 		n.toCouncil(machine.Bulletin{Claim: c.NextDraftStep().Vote})
@@ -113,10 +117,12 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 
 	var said []machine.Bulletin
 	var job *Job
-	n.step("propose", func() {
+	n.step("tally", func() {
 		n.vote(protocol.Cut)
 		tally.Heed(c.Marks())
 		finish()
+	})
+	n.step("propose", func() {
 		job = c.Job()
 		job.Run(tally)
 		said = c.Resume(job)
@@ -130,7 +136,7 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 		job = c.Job()
 	})
 	n.step("apply", func() { said = n.toLedgers(job.Issued()) })
-	n.took["path"] = n.took["propose"] + max(n.took["record"], n.took["lock"]) + n.took["decide"] + n.took["apply"]
+	n.took["path"] = n.took["tally"] + n.took["propose"] + max(n.took["record"], n.took["lock"]) + n.took["decide"] + n.took["apply"]
 	n.step("conclude", func() {
 		job.Run(nil)
 		c.Resume(job)
@@ -138,12 +144,16 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	n.toCouncil(said...)
 }
 
-// BenchmarkCutToFinality gives the work of the three state machines in the fourth cycle of a market that is 3% short, when three cycles'
-// failures are carried. The path is from the cut to finality: stage comes before it, and conclude after. Give it -benchtime 1x.
+// steps are those of a cycle, in order.
+var steps = strings.Fields("draft stage tally propose record lock decide apply path conclude")
+
+// BenchmarkCutToFinality gives the work of the three state machines in a market that is 3% short, once three cycles' failures are carried.
+// In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%. The path is from the cut to finality: draft and
+// stage come before it, and conclude after. Give it -benchtime 1x, and -v to see each cycle.
 func BenchmarkCutToFinality(b *testing.B) {
-	const members, securities = 6000, 100_000
+	const members, securities, rushCycle, rushBlocks = 6000, 100_000, 5, 150
 	for _, rows := range []int{3e6, 30e6} {
-		shards := rows / 1e6 // So one row in 250 follows the draft.
+		shards := rows / 1e6
 		b.Run(strconv.Itoa(rows/1e6)+"M", func(b *testing.B) {
 			n := &bareNetwork{Cast: cast.New(cast.WithSize(members, securities), func(g *protocol.Genesis) { g.Shards = shards }), took: map[string]time.Duration{}}
 			n.c = New(n.Net, machine.Memory{})
@@ -151,16 +161,31 @@ func BenchmarkCutToFinality(b *testing.B) {
 				n.ledgers[group] = ledger.New(n.Net, group, machine.Memory{})
 			}
 			market, fund := books.Short(rows, members, securities)
-			for cycle := range 4 {
-				book := books.Stream{Rows: rows, Batch: func(number int) []netting.Obligation { return market.Batch(number + cycle*rows/batchRows) }}
-				n.play(sharded(book, shards), link.Funds(fund(book)))
-				if len(n.c.Cycle(uint64(cycle+1)).Attempts) != 1 || n.ledgers[protocol.TitleNet].Settled() != uint64(cycle+1) {
+			for cycle := 1; cycle <= rushCycle; cycle++ {
+				book := books.Stream{Rows: rows, Batch: func(number int) []netting.Obligation { return market.Batch(number + (cycle-1)*rows/batchRows) }}
+				s := sharded(book, shards)
+				if cycle == rushCycle {
+					s.late = rushBlocks
+				}
+				n.play(s, link.Funds(fund(book)))
+				story := n.c.Cycle(uint64(cycle))
+				if len(story.Attempts) != 1 || n.ledgers[protocol.TitleNet].Settled() != uint64(cycle) {
 					b.Fatal("the first attempt did not commit")
 				}
+				b.Logf("cycle %d: %d failed, %d legs;%s", cycle, story.Carried+story.Rejected, story.Attempts[0].Proposal.Legs, n.times())
+				if cycle == rushCycle-1 {
+					b.ReportMetric(n.took["path"].Seconds()*1000, "path-ms")
+				}
 			}
-			for name, took := range n.took {
-				b.ReportMetric(took.Seconds()*1000, name+"-ms")
-			}
+			b.ReportMetric(n.took["path"].Seconds()*1000, "rush-path-ms")
 		})
 	}
+}
+
+// times lists the milliseconds of the last cycle's steps.
+func (n *bareNetwork) times() (list string) {
+	for _, name := range steps {
+		list += fmt.Sprintf(" %s %d", name, n.took[name].Milliseconds())
+	}
+	return list
 }
