@@ -41,6 +41,12 @@ and a burst before each cut-off. At the default size a cycle nets to about 12,00
   cash10     round lots; members have 10% of the cash that they need
   close      as brief, with one cycle like issue; then, in the second half of the
              cycles, a third of the obligations come in the last 10 s
+  crossing   a third come in a closing auction of rings, in bonds that nobody holds;
+             some rings and the last rows miss the cut
+  syndicate  in every other cycle, 60% resell a new bond, whose first seller is 2% short
+             or is funded at the last moment
+  contested  each seed draws its own auctions, rings, new issues, busy securities,
+             accounts with nothing to spare and last-moment deposits
 
 With --late, that share of any shape's obligations can settle only because of a deposit,
 of bonds or of cash, that is sent in the last --late-ms before the cut-off.

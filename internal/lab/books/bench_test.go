@@ -28,7 +28,7 @@ func version2(book netting.Book, request netting.Request) netting.Fit {
 }
 
 func version3(book netting.Book, request netting.Request) netting.Fit {
-	return book.Fit(netting.Request{Funds: request.Funds, Pressing: request.Pressing, Priced: true, Fairer: true, FromDraft: true})
+	return book.Fit(netting.Request{Funds: request.Funds, Pressing: request.Pressing, Priced: true, Bounded: true, Fairer: true, FromDraft: true})
 }
 
 var clearers = map[string]Clearer{"v1": version1, "v2": version2, "v3": version3, "drafts": version3, "greedy": Greedy}
@@ -53,6 +53,7 @@ func (s size) markets(seed uint64) map[string]func() (Market, error) {
 	}
 	for _, shape := range []generate.Shape{
 		generate.Brief, generate.Cascade, generate.Gridlock, generate.Auction, generate.Dealer, generate.Tight, generate.Issue, generate.Squeeze,
+		generate.Crossing, generate.Syndicate, generate.Contested,
 	} {
 		o := generate.Defaults(shape)
 		o.Members, o.Securities, o.Obligations, o.Cycles, o.Seed = s.members, s.securities, s.rows, s.cycles, seed
@@ -70,6 +71,8 @@ func BenchmarkSteadyState(b *testing.B) {
 		{name: "40k", rows: 40_000, members: 600, securities: 3000, cycles: 12},
 		{name: "100k", rows: 100_000, members: 600, securities: 3000, cycles: 12},
 		{name: "500k", rows: 500_000, members: 6000, securities: 100_000, cycles: 4},
+		{name: "600k", rows: 600_000, members: 600, securities: 3000, cycles: 4},
+		{name: "1M", rows: 1e6, members: 600, securities: 3000, cycles: 4},
 		{name: "3M", rows: 3e6, members: 6000, securities: 100_000, cycles: 4},
 		{name: "30M", rows: 30e6, members: 6000, securities: 100_000, cycles: 4},
 	} {

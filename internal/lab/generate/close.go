@@ -36,7 +36,7 @@ func (m *market) reserveIssue() {
 // trades, until there are so many drafts, and times them so that the rush has a third of the cycle's rows.
 func (m *market) stageClose(full int) {
 	if m.cycle == m.Cycles/2-1 {
-		m.resell(m.issuer, m.Obligations/2)
+		m.resellShort(m.issuer, m.Obligations/2)
 	}
 	if !m.rushed() {
 		return

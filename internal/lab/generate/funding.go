@@ -74,12 +74,12 @@ const ample = 0
 
 // rationed reports whether some ordinary accounts get only a part of their need.
 func (o Options) rationed() bool {
-	return slices.Contains([]Shape{Tight, Squeeze, Fails, Ninety, Cash10}, o.Shape)
+	return o.contested() || slices.Contains([]Shape{Tight, Squeeze, Fails, Ninety, Cash10}, o.Shape)
 }
 
 // outlook returns the prospect of an ordinary trade. Where only some accounts are rationed, the others rely on no inflow.
 func (o Options) outlook() prospect {
-	if o.Shape == Fails || o.Shape == Squeeze {
+	if o.Shape == Fails || o.Shape == Squeeze || o.contested() {
 		return doubtful
 	}
 	return certain
@@ -89,6 +89,8 @@ func (o Options) outlook() prospect {
 func (m *market) ration(a account) int64 {
 	cash := a.asset == workload.Cash
 	switch {
+	case m.contested():
+		return m.contestedRation(a)
 	case m.Shape == Tight, m.Shape == Ninety, m.Shape == Fails && !cash && (int(a.member)+int(a.asset)/4)%4 == 1:
 		return 90
 	case m.Shape == Cash10 && cash:
@@ -125,9 +127,12 @@ func (m *market) fundTightly() {
 				continue
 			}
 			u.given += more
-			if m.cycle == 0 {
+			switch {
+			case m.traits.LastMoment > 0 && m.chance(m.traits.LastMoment):
+				m.addEvent(m.lastMoment(), workload.Deposit, a, more, "")
+			case m.cycle == 0, m.contested() && u.given == more:
 				m.opening[a] += more
-			} else {
+			default:
 				m.addEvent(m.early(), workload.Deposit, a, more, "")
 			}
 		}

@@ -38,10 +38,15 @@ const (
 	Ninety   Shape = "ninety"   // Round lots, funded as in Tight.
 	Cash10   Shape = "cash10"   // Round lots. Members have just the securities that they need, and 10% of the cash.
 	Close    Shape = "close"    // As Brief, with one new issue. In the second half of the cycles, a third of the rows come last.
+
+	// These have [Traits].
+	Crossing  Shape = "crossing"  // A third of the rows come last, in rings that share accounts. Some rings and late rows miss the cut.
+	Syndicate Shape = "syndicate" // In every other cycle, 60% of the rows resell a new bond, whose first seller is 2% short or funded last.
+	Contested Shape = "contested" // Each seed draws its own auctions, rings, new issues, tight accounts and late deposits.
 )
 
 // Shapes lists every shape.
-var Shapes = []Shape{Brief, Cascade, Dealer, Tight, Gridlock, Margin, Messy, Auction, Issue, Squeeze, Fails, Ninety, Cash10, Close}
+var Shapes = []Shape{Brief, Cascade, Dealer, Tight, Gridlock, Margin, Messy, Auction, Issue, Squeeze, Fails, Ninety, Cash10, Close, Crossing, Syndicate, Contested}
 
 // Faults is a kind of fault schedule.
 type Faults string
@@ -85,7 +90,7 @@ func Defaults(shape Shape) Options {
 		Shape: shape, Members: 600, Securities: 3000, Obligations: 40000, Cycles: 12, CycleMs: 5000,
 		CarryCycles: 3, Exclusion: workload.ExcludeObligation, LateMs: 100, Skew: 1.37, Seed: 1, Faults: NoFaults,
 	}
-	if shape == Brief || shape == Margin || shape == Messy || shape == Auction || shape == Close {
+	if shape == Brief || shape == Margin || shape == Messy || shape == Auction || shape == Close || o.contested() {
 		o.Short = 0.03
 	}
 	return o
@@ -119,7 +124,7 @@ func (o Options) validate() error {
 		return errors.New("the share short must be from 0 to 0.5")
 	case !(o.Late >= 0 && o.Late <= 0.25):
 		return errors.New("the share funded late must be from 0 to 0.25")
-	case o.Late > 0 && o.LateMs < 1:
+	case (o.Late > 0 || o.contested()) && o.LateMs < 1:
 		return errors.New("late funding must begin at least 1 ms before the cut-off")
 	case !(o.Skew >= 0 && o.Skew <= 2):
 		return errors.New("the skew must be from 0 to 2")
@@ -157,6 +162,7 @@ func Workload(o Options) (*workload.Workload, error) {
 	if o.rationed() {
 		m.fundTightly()
 	}
+	m.postponeOverdue()
 	m.listBalances()
 	if o.Days.Dated() {
 		w.Events = nil
@@ -183,6 +189,8 @@ func (m *market) tradeCycle() {
 		m.stageIssue(m.Obligations / 2)
 	case Close:
 		m.stageClose(full)
+	case Crossing, Syndicate, Contested:
+		m.stageContest()
 	case Margin:
 		m.stormMargin(m.Obligations / 8)
 	case Messy:

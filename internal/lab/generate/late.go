@@ -6,7 +6,7 @@ import "korvane.example/korvane/internal/lab/workload"
 // In half of them the seller brings the bonds late, and in the others the buyer brings the cash late.
 func (m *market) stageLateFunding(n int) {
 	for range n {
-		atMs := m.cutoffMs() - float64(1+m.random.Int64N(min(m.LateMs, m.CycleMs)))
+		atMs := m.lastMoment()
 		if m.latePayers > 0 && m.chance(0.5) {
 			buyer := workload.Member(m.traders + m.cashless + m.random.IntN(m.latePayers))
 			sale := m.sale(m.early(), account{member: m.trader(), asset: m.liquidSecurity()}, buyer, m.lot())
@@ -20,4 +20,9 @@ func (m *market) stageLateFunding(n int) {
 			m.addEvent(atMs, workload.Deposit, from, quantity, "")
 		}
 	}
+}
+
+// lastMoment draws a time for a deposit that only just makes the cut-off.
+func (m *market) lastMoment() float64 {
+	return m.cutoffMs() - float64(1+m.random.Int64N(min(m.LateMs, m.CycleMs)))
 }

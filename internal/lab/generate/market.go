@@ -38,6 +38,7 @@ const (
 	certain  prospect = iota // Its outflows are funded, and its inflows relied on.
 	doubtful                 // Its outflows are funded.
 	unfunded
+	overdue // As doubtful, but it is sent only after the cut-off for which it is funded.
 )
 
 type draft struct {
@@ -67,12 +68,14 @@ type market struct {
 	opening   map[account]int64
 	freeFrom  map[account]int // The cycle from which a staged account may be lent again.
 	issuer    account         // The first seller of the new issue in Close.
+	traits    Traits
+	busiest   int // How many places the securities' ranks are turned in the present cycle.
 }
 
 func newMarket(o Options, w *workload.Workload) *market {
 	m := &market{
 		Options: o, w: w, random: rand.New(rand.NewPCG(o.Seed, 1)), traders: o.Members, liquid: liquidSecurities(o),
-		opening: map[account]int64{}, freeFrom: map[account]int{},
+		opening: map[account]int64{}, freeFrom: map[account]int{}, traits: o.Traits(),
 	}
 	if o.Shape == Cascade {
 		m.traders -= min(cascadeWaves+1, o.Members/2)
@@ -221,7 +224,7 @@ func (m *market) sale(atMs float64, from account, buyer workload.Member, quantit
 
 func (m *market) ordinaryTrade() workload.Trade {
 	for {
-		from, buyer := account{member: m.trader(), asset: workload.Asset(1 + m.rank(m.securityOdds, m.Securities))}, m.trader()
+		from, buyer := account{member: m.trader(), asset: workload.Asset(1 + (m.busiest+m.rank(m.securityOdds, m.Securities))%m.Securities)}, m.trader()
 		if buyer == from.member || m.role(from) != ordinary || m.role(account{member: buyer, asset: from.asset}) != ordinary {
 			continue
 		}

@@ -36,14 +36,18 @@ func (m *market) stageAuction(n int) {
 // stageIssue adds a new issue of up to n rows, in a bond of the share's own.
 func (m *market) stageIssue(n int) {
 	if first, found := m.endow(0); found {
-		m.resell(first, n)
+		m.resellShort(first, n)
 	}
 }
 
-// resell adds up to n rows that resell one bond along chains. They all begin at one account, which has four fifths
-// of what it sells. Nobody else on a chain holds any.
-func (m *market) resell(first account, n int) {
-	var sold int64
+// resellShort resells a bond early in the cycle, from an account that has four fifths of what it sells.
+func (m *market) resellShort(first account, n int) {
+	m.opening[first] = m.resell(first, n, m.early) * 4 / 5
+}
+
+// resell adds up to n rows that resell one bond along chains, and returns how much the account sells at which they
+// all begin. Nobody else on a chain holds any.
+func (m *market) resell(first account, n int, when func() float64) (sold int64) {
 	for n > 0 {
 		from, quantity := first, 10*m.lot()
 		sold += quantity
@@ -53,12 +57,12 @@ func (m *market) resell(first account, n int) {
 				to.member = m.counterparty(from)
 				left = 1
 			}
-			m.add(m.sale(m.early(), from, to.member, quantity), doubtful)
+			m.add(m.sale(when(), from, to.member, quantity), doubtful)
 			n--
 			from = to
 		}
 	}
-	m.opening[first] = sold * 4 / 5
+	return sold
 }
 
 // reseller draws a staged account in the same security as two others. It is never lent for anything else.
