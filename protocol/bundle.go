@@ -118,7 +118,7 @@ func (w *bundleWalk) subtree(first, count uint32) (hash Hash, omitted, kept bool
 		w.omitted = w.omitted[1:]
 	case count > 1 && w.pruned == nil && (len(w.omitted) == 0 || w.omitted[0].First >= first+count) && w.passed+int(count) <= len(w.leaves):
 		// No omission lies in it, so it can be hashed a level at a time.
-		hash = NewTree(w.leaves[w.passed:][:count]).Head().Root
+		hash = rootOf(w.leaves[w.passed:][:count])
 		w.passed += int(count)
 	case count > 1:
 		half := uint32(1) << (bits.Len32(count-1) - 1)

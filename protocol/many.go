@@ -45,7 +45,7 @@ func AnswerLeaves(count int, answered func(int) (*Obligation, Answer)) []Hash {
 
 // sumsOf returns the hashes of so many messages.
 func sumsOf(count int, appendMessage func(b []byte, i int) []byte) []Hash {
-	sums, message := make([]Hash, count), make([]byte, 0, 384)
-	hashes.Sum(sums, nil, func(i int) []byte { return appendMessage(message, i) })
+	sums := make([]Hash, count)
+	hashes.Build(sums, nil, appendMessage)
 	return sums
 }

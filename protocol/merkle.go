@@ -52,15 +52,55 @@ func NewTree(leaves []Hash) Tree {
 }
 
 func levelAbove(level []Hash) []Hash {
-	above := make([]Hash, (len(level)+1)/2)
-	var pair [64]byte
-	hashes.Sum(above[:len(level)/2], []byte{1}, func(i int) []byte {
-		*(*Hash)(pair[:]) = level[2*i]
-		*(*Hash)(pair[32:]) = level[2*i+1]
-		return pair[:]
-	})
-	copy(above[len(level)/2:], level[len(level)&^1:]) // The odd one out moves up as it is.
-	return above
+	return raise(make([]Hash, (len(level)+1)/2), level)
+}
+
+// raise returns the level above another. It is written at the start of room, which may be that level itself.
+func raise(room, level []Hash) []Hash {
+	pairs := len(level) / 2
+	hashes.Build(room[:pairs], []byte{1}, func(b []byte, i int) []byte { return appendPair(b, level, i) })
+	return room[:pairs+copy(room[pairs:], level[2*pairs:])] // The odd one out moves up as it is.
+}
+
+func appendPair(b []byte, level []Hash, pair int) []byte {
+	b = slices.Grow(b, 64)[:len(b)+64]
+	*(*Hash)(b[len(b)-64:]) = level[2*pair]
+	*(*Hash)(b[len(b)-32:]) = level[2*pair+1]
+	return b
+}
+
+// rootOf returns the root of the tree over at least one leaf, and keeps none of its levels.
+func rootOf(leaves []Hash) Hash {
+	level := levelAbove(leaves)
+	for len(level) > 1 {
+		level = raise(level, level)
+	}
+	return level[0]
+}
+
+// With returns the tree that has other leaves in some places, which rise. It hashes only the paths from those, and leaves this tree as it is.
+func (t Tree) With(places []int, leaves []Hash) Tree {
+	if len(places) == 0 {
+		return t
+	}
+	changed := make(Tree, len(t))
+	places, leaves = slices.Clone(places), slices.Clone(leaves)
+	for height := range t {
+		level := slices.Clone(t[height])
+		changed[height] = level
+		for i, place := range places {
+			level[place] = leaves[i]
+			places[i] /= 2
+		}
+		places = slices.Compact(places)
+		paired := places
+		if last := len(places) - 1; 2*places[last]+1 == len(level) {
+			paired = places[:last]
+			leaves[last] = level[len(level)-1]
+		}
+		hashes.Build(leaves[:len(paired)], []byte{1}, func(b []byte, i int) []byte { return appendPair(b, level, paired[i]) })
+	}
+	return changed
 }
 
 // TreeOf builds the tree over at least one item.

@@ -43,11 +43,14 @@ type Identity struct {
 
 // Append appends the identity's encoding.
 func (id *Identity) Append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(id.appendHead(b), id.Buyer), id.Seller), id.TradeID)
+}
+
+func (id *Identity) appendHead(b []byte) []byte {
 	if id.Venue != "" {
 		b = wire.AppendBytes(append(b, venueMark), id.Venue)
 	}
-	b = wire.AppendUint(b, id.TradeDate)
-	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, id.Buyer), id.Seller), id.TradeID)
+	return wire.AppendUint(b, id.TradeDate)
 }
 
 // Shard returns the one shard that may take an obligation with this identity.
@@ -93,6 +96,11 @@ func (o *Obligation) FromVenue() bool { return o.Venue != "" && !o.Cancel && !o.
 
 // appendSigned appends what the parties sign.
 func (o *Obligation) appendSigned(b []byte) []byte {
+	return o.appendTerms(o.Identity.Append(o.appendMarked(b)))
+}
+
+// appendMarked appends the optional parts that are signed, which go before the identity.
+func (o *Obligation) appendMarked(b []byte) []byte {
 	if o.OneSided() {
 		b = o.Side.AppendSide(append(b, sideMark))
 	}
@@ -102,7 +110,7 @@ func (o *Obligation) appendSigned(b []byte) []byte {
 	if o.Timing != (Timing{}) {
 		b = o.AppendTiming(append(b, timingMark))
 	}
-	return o.appendTerms(o.Identity.Append(b))
+	return b
 }
 
 // These marks may come before the trade date, in this order. None is a date, so a plain obligation pays nothing for them.
@@ -122,10 +130,18 @@ func (o *Obligation) Append(b []byte) []byte {
 	if o.FromVenue() {
 		return append(o.appendSigned(b), o.Salt[:]...)
 	}
-	if o.OneSided() {
-		return append(o.appendSigned(b), o.Signature(o.Side.From)[:]...)
+	return o.appendSignatures(o.appendSigned(b))
+}
+
+// appendSignatures appends none for a venue's trade.
+func (o *Obligation) appendSignatures(b []byte) []byte {
+	switch {
+	case o.FromVenue():
+		return b
+	case o.OneSided():
+		return append(b, o.Signature(o.Side.From)[:]...)
 	}
-	return append(append(o.appendSigned(b), o.BuyerSignature[:]...), o.SellerSignature[:]...)
+	return append(append(b, o.BuyerSignature[:]...), o.SellerSignature[:]...)
 }
 
 // ReadObligation undoes Append.
@@ -409,14 +425,19 @@ type Answer struct {
 // AppendAnswer appends the item that stands for the answer in an Answers claim. The signatures or the salt are in
 // it so that a neighbour, who sees its hash in a Merkle path, cannot guess at the terms.
 func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
+	return a.append(o.Append(b), formOf(o))
+}
+
+// append appends what follows the row in its item.
+func (a Answer) append(b []byte, form rowForm) []byte {
 	if a.Reason == Vetoed { // That is the SDK's name for a whole trade's NotSaved.
 		a.Reason = NotSaved
 	}
-	b = append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
-	if o.HasLaterTerms() {
+	b = append(wire.AppendUint(wire.AppendBytes(b, a.Reason), a.Cycle), byte(a.Differs))
+	if form.laterTerms {
 		b = append(b, byte(a.Differs>>8))
 	}
-	if o.OneSided() || a.Match != (Match{}) {
+	if form.oneSided || a.Match != (Match{}) {
 		b = a.Match.Append(b)
 	}
 	return b

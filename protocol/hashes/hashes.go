@@ -17,5 +17,10 @@ func SumAll(sums [][32]byte, messages [][]byte) {
 // Sum sets sums[i] to the hash of the prefix followed by message(i). It asks for each
 // message once and in order, and is done with it before the next, so all may use one buffer.
 func Sum(sums [][32]byte, prefix []byte, message func(i int) []byte) {
-	lanes.BestHashing().Sum256(sums, prefix, message)
+	Build(sums, prefix, func(_ []byte, i int) []byte { return message(i) })
+}
+
+// Build is Sum for messages that have yet to be put together. Each is appended to an empty slice, in the place from which it is hashed.
+func Build(sums [][32]byte, prefix []byte, appendMessage func(b []byte, i int) []byte) {
+	lanes.BestHashing().Sum256(sums, prefix, appendMessage)
 }

@@ -39,23 +39,32 @@ type hasher struct {
 
 var hashers = sync.Pool{New: func() any { return &aligned[hasher](1)[0] }}
 
-// Sum256 sets each of sums to the SHA-256 of the prefix and the message of its number.
-func (way Hashing) Sum256(sums [][32]byte, prefix []byte, message func(i int) []byte) {
-	if way.path == Portable || len(sums) < 2 {
+// Sum256 sets each of sums to the SHA-256 of the prefix and the message of its number. Message may
+// append to the room that it is given, which saves a copy, or return bytes of its own.
+func (way Hashing) Sum256(sums [][32]byte, prefix []byte, message func(room []byte, i int) []byte) {
+	h := hashers.Get().(*hasher)
+	defer hashers.Put(h)
+	if way.path == Portable || len(sums) < 2 || len(prefix) >= longestMessage {
 		for i := range sums {
-			sums[i] = sumOne(prefix, message(i))
+			sums[i] = sumOne(prefix, message(h.messages[0][:0], i))
 		}
 		return
 	}
-	h := hashers.Get().(*hasher)
+	for lane := range min(len(sums), len(h.messages)) {
+		copy(h.messages[lane][:], prefix)
+	}
 	n, blocks := 0, 0
 	for i := range sums {
-		m := message(i)
-		if len(prefix)+len(m) > longestMessage {
+		room := h.messages[n][len(prefix):longestMessage:longestMessage]
+		m := message(room[:0], i)
+		if len(m) > len(room) {
 			sums[i] = sumOne(prefix, m)
 			continue
 		}
-		blocks = max(blocks, h.pad(n, prefix, m))
+		if len(m) > 0 && &m[0] != &room[0] {
+			copy(room, m)
+		}
+		blocks = max(blocks, h.pad(n, len(prefix)+len(m)))
 		h.places[n] = i
 		n++
 		if n == len(h.messages) {
@@ -65,7 +74,6 @@ func (way Hashing) Sum256(sums [][32]byte, prefix []byte, message func(i int) []
 		}
 	}
 	h.flush(way, sums, n, blocks)
-	hashers.Put(h)
 }
 
 func sumOne(prefix, message []byte) (sum [32]byte) {
@@ -76,15 +84,15 @@ func sumOne(prefix, message []byte) (sum [32]byte) {
 	return sum
 }
 
-// pad puts a message in a lane, and returns its number of blocks.
-func (h *hasher) pad(lane int, prefix, message []byte) int {
-	to, size := &h.messages[lane], len(prefix)+len(message)
-	blocks := (size+8)/64 + 1
-	*(*[64]byte)(to[size&^63:]) = [64]byte{}
-	*(*[64]byte)(to[64*(blocks-1):]) = [64]byte{}
-	copy(to[:], prefix)
-	copy(to[len(prefix):], message)
+// pad ends the message of this size in a lane, and returns its number of blocks.
+func (h *hasher) pad(lane, size int) int {
+	to, blocks := &h.messages[lane], (size+8)/64+1
 	to[size] = 0x80
+	if rest := to[size+1:]; len(rest) >= 64 {
+		*(*[64]byte)(rest) = [64]byte{}
+	} else {
+		clear(rest)
+	}
 	binary.BigEndian.PutUint64(to[64*blocks-8:], uint64(8*size))
 	h.counts[lane] = int32(-blocks)
 	h.sizes[lane] = size

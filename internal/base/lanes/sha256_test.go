@@ -24,7 +24,12 @@ func checkSums(t *testing.T, prefix []byte, messages [][]byte) {
 	t.Helper()
 	for _, way := range ways() {
 		sums := make([][32]byte, len(messages))
-		way.Sum256(sums, prefix, func(i int) []byte { return messages[i] })
+		way.Sum256(sums, prefix, func(room []byte, i int) []byte {
+			if i%3 == 0 {
+				return messages[i]
+			}
+			return append(room, messages[i]...)
+		})
 		for i, message := range messages {
 			if sums[i] != sha256.Sum256(slices.Concat(prefix, message)) {
 				t.Fatalf("%v: message %d of %d, with %d+%d bytes, has the wrong hash", way, i, len(messages), len(prefix), len(message))
@@ -63,7 +68,7 @@ func BenchmarkSum256(b *testing.B) {
 		for _, way := range ways() {
 			sums := make([][32]byte, c[0])
 			least(b, fmt.Sprintf("messages=%d/bytes=%d/%v", c[0], c[1]+1, way), len(sums), func() {
-				way.Sum256(sums, data[:1], func(i int) []byte { return data[i*c[1]:][:c[1]] })
+				way.Sum256(sums, data[:1], func(_ []byte, i int) []byte { return data[i*c[1]:][:c[1]] })
 			})
 		}
 	}

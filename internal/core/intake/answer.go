@@ -24,11 +24,35 @@ type answering struct {
 	// taken has the short keys that this batch has put in the index.
 	taken   *keySieve
 	scratch []byte
+
+	// acknowledged has the same answer again and again. Batches that get no other share it, so it is never written to.
+	acknowledged []protocol.Answer
+	unusual      []int // the rows so far that have another answer
+}
+
+// allAcknowledged returns the answers of so many rows that are saved for a cycle.
+func (a *answering) allAcknowledged(rows int, cycle uint64) []protocol.Answer {
+	if len(a.acknowledged) < rows || a.acknowledged[0].Cycle != cycle {
+		a.acknowledged = slices.Repeat([]protocol.Answer{{Cycle: cycle}}, min(2*rows, MaxBatch))
+	}
+	return a.acknowledged[:rows:rows]
+}
+
+// give puts a row's answer in a result that began with allAcknowledged.
+func (a *answering) give(result *Answered, row int, answer protocol.Answer) {
+	if answer == result.Answers[row] {
+		return
+	}
+	if len(a.unusual) == 0 {
+		result.Answers = slices.Clone(result.Answers)
+	}
+	result.Answers[row] = answer
+	a.unusual = append(a.unusual, row)
 }
 
 // trade returns what an earlier row of the batch has saved.
 func (a *answering) trade(records machine.Records, row int) savedTrade {
-	trade := savedTrade{Row: a.batch.Rows[row], cycle: a.filing.First.Cycle, index: a.indexes[row]}
+	trade := savedTrade{Row: *a.batch.row(row), cycle: a.filing.First.Cycle, index: a.indexes[row]}
 	trade.pair = trade.completeSaved(records, Ref{Cycle: trade.cycle, Index: trade.index})
 	return trade
 }
@@ -55,9 +79,10 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 	a.batch = batch
 	a.earliest, a.latest = s.net.Window(s.closed + 1)
 	a.lifted = s.liftsSince(batch.Came.Cycle)
-	a.saved = savedBatch{first: s.saved, height: height, mandates: s.governance.Mandates().Changes(), terms: make([]netting.Obligation, 0, len(batch.Rows))}
+	a.saved = savedBatch{first: s.saved, height: height, mandates: s.governance.Mandates().Changes(), terms: make([]netting.Obligation, 0, batch.Len())}
 	a.filing = Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}, passedAnswers: a.filing.passedAnswers[:0]}
 	a.indexes = a.indexes[:0]
+	a.unusual = a.unusual[:0]
 	if a.taken == nil {
 		a.taken = new(keySieve)
 	}
@@ -68,24 +93,32 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 // answer answers each row of a batch in order, and files the batch.
 func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered {
 	a := s.begin(height, hash, data)
-	count := len(a.batch.Rows)
+	count := a.batch.Len()
 	s.dropExpired(count)
-	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
+	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: a.allAcknowledged(count, s.Open()), Saved: slices.Repeat([]bool{true}, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
-	early := s.net.CancelsRefusedTrades() && s.hasEarlyDate(a.batch.Rows)
+	early := s.net.CancelsRefusedTrades() && s.hasEarlyDate(a.batch)
 	maybeSaved := s.screen(a.batch.keys, early)
 	s.screenSides(a.batch.sides, early)
-	for i := range count {
-		if a.batch.Rows[i].OneSided() {
-			result.Answers[i], result.Saved[i] = s.answerOneSided(a, i, maybeSaved[i])
-			continue
+	for i := 0; i < count; {
+		row := a.batch.row(i)
+		var answer protocol.Answer
+		if row.OneSided() {
+			answer, result.Saved[i] = s.answerOneSided(a, i, maybeSaved[i])
+		} else {
+			had, hadCancelled := s.saved, len(s.cancelled)
+			answer = s.answerRow(a, i, row, maybeSaved[i])
+			result.Saved[i] = s.saved > had || len(s.cancelled) > hadCancelled
 		}
-		had, hadCancelled := s.saved, len(s.cancelled)
-		result.Answers[i] = s.answerRow(a, i, maybeSaved[i])
-		result.Saved[i] = s.saved > had || len(s.cancelled) > hadCancelled
+		a.give(&result, i, answer)
+		if a.batch.plain(i) && result.Saved[i] {
+			i = s.saveAlike(a, i, maybeSaved)
+		} else {
+			i++
+		}
 	}
 
-	result.Tree = a.batch.treeOf(result.Answers)
+	result.Tree = a.batch.treeOf(result.Answers, s.Open(), a.unusual)
 	s.noOps.charge(a.batch.Origin, result.Saved, a.filing.Shaped)
 	s.file(a, data, &result)
 	a.batch = nil
@@ -94,8 +127,8 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 
 // answerRow saves a row's obligation if it is new and may be saved, and returns the row's answer. A cancellation
 // that overtakes its obligation saves it here, so that a late copy finds it cancelled.
-func (s *Shard) answerRow(a *answering, i int, maybeSaved bool) protocol.Answer {
-	row, key := &a.batch.Rows[i], a.key(i)
+func (s *Shard) answerRow(a *answering, i int, row *Row, maybeSaved bool) protocol.Answer {
+	key := a.key(i)
 	a.indexes = append(a.indexes, uint32(s.saved))
 	var earlier search
 	if maybeSaved || a.taken.mayHave(key) || s.Forgotten(row.TradeDate) {
@@ -162,7 +195,7 @@ func (s *Shard) file(a *answering, data []byte, result *Answered) {
 	s.open.last++
 	result.Claim = result.Tree.Claim(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
 	l := a.layout()
-	s.records.KeepReadable(l.blob, s.fileSides(a.batch.Rows, data, l))
+	s.records.KeepReadable(l.blob, s.fileSides(a.batch, data, l))
 	a.scratch = l.append(a.scratch[:0])
 	s.records.Put(numberKey(keyLayout, s.open.last), a.scratch)
 	a.scratch = a.filing.append(a.scratch[:0], s.net.LeavesSidesInBatches())
@@ -173,7 +206,7 @@ func (s *Shard) file(a *answering, data []byte, result *Answered) {
 
 func (a *answering) layout() *layout {
 	offsets := a.batch.pageOffsets
-	l := &layout{blob: a.filing.Batch, cycle: a.filing.First.Cycle, height: a.saved.height, mandates: a.saved.mandates, usualDate: a.batch.Rows[0].TradeDate}
+	l := &layout{blob: a.filing.Batch, cycle: a.filing.First.Cycle, height: a.saved.height, mandates: a.saved.mandates, usualDate: a.batch.usualDate}
 	l.pages = slices.Grow(l.pages, len(offsets))
 	for i := range len(offsets) - 1 {
 		l.pages = append(l.pages, page{offset: offsets[i], first: a.indexes[i*pageRows], sum: pageSum(a.batch.pageSums[i][:])})

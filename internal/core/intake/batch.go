@@ -39,9 +39,6 @@ type Batch struct {
 	Rows []Row
 	// Bundles cover, in order, the rows that have no signatures of their own.
 	Bundles []Bundle
-
-	// pageOffsets says, of a batch that was parsed, where each page of its rows begins, and where the last ends.
-	pageOffsets []uint32
 }
 
 // Encode returns the batch as a blob. It must have a row.
@@ -126,49 +123,45 @@ func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 	if err != nil {
 		return Batch{}, err
 	}
-	return p.Batch, nil
+	return p.batch(), nil
 }
 
 // ParseOrdered is ParseBatch for a batch that a shard has answered. It does not hash each identity to find its shard.
 func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
+	p, err := parse(net, data)
+	if err != nil {
+		return Batch{}, err
+	}
+	return p.batch(), nil
+}
+
+// A parsed batch has its rows in columns.
+type parsed struct {
+	Header
+	Bundles []Bundle
+	columns
+}
+
+func (p *parsed) batch() Batch { return Batch{Header: p.Header, Rows: p.allRows(), Bundles: p.Bundles} }
+
+func parse(net *protocol.Network, data []byte) (parsed, error) {
 	named := true
-	batch, err := wire.Parse(data, func(r *wire.Reader) Batch {
-		b := Batch{Header: readHeader(r, net)}
-		usualDate := protocol.Date(r.Uint32())
+	batch, err := wire.Parse(data, func(r *wire.Reader) parsed {
+		p := parsed{Header: readHeader(r, net)}
+		p.data = data
+		p.usualDate = protocol.Date(r.Uint32())
 		count := r.UpTo(uint64(min(MaxBatch, r.Len()/minRowSize)))
-		rows := newRowReader(r.Bytes(), usualDate)
-		start := len(data) - r.Len() - rows.Len()
-		b.pageOffsets = make([]uint32, 0, count/pageRows+2)
-		b.Bundles = wire.List(r, minBundleSize, readBundle)
-		b.Rows = make([]Row, count)
-		var halves []Signatures // for one-sided rows, which have only one in the batch
-		for i := range b.Rows {
-			if i%pageRows == 0 {
-				b.pageOffsets = append(b.pageOffsets, uint32(start+rows.offset()))
-			}
-			row := &b.Rows[i]
-			rows.read(row)
-			named = named && row.named(net)
-			if row.Signatures == nil {
-				continue
-			}
-			if row.OneSided() {
-				if halves == nil {
-					halves = make([]Signatures, len(b.Rows)-i)
-				}
-				row.Signatures = &halves[0]
-				halves = halves[1:]
-				copy(row.Signatures.of(row.Side.From), r.Take(len(Signatures{})/2))
-			} else if signatures := r.Take(len(Signatures{})); signatures != nil {
-				row.Signatures = (*Signatures)(signatures)
-			}
+		size := len(r.Bytes())
+		end := len(data) - r.Len()
+		p.Bundles = wire.List(r, minBundleSize, readBundle)
+		if !r.Failed() {
+			named = p.readRows(net, int(count), end-size, end, r)
 		}
-		b.pageOffsets = append(b.pageOffsets, uint32(start+rows.offset()))
-		r.Require(!r.Failed() && rows.Done() == nil && count > 0 && b.Rows[0].TradeDate == usualDate && b.bundlesFit())
-		return b
+		r.Require(!r.Failed() && count > 0 && p.date(0) == p.usualDate && p.bundlesFit())
+		return p
 	})
 	if err == nil && !named {
-		return Batch{}, ErrUnknownName
+		return parsed{}, ErrUnknownName
 	}
 	return batch, err
 }

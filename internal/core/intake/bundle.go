@@ -55,30 +55,34 @@ func readBundle(r *wire.Reader) Bundle {
 // bundlesFit reports whether the bundles, in order, cover just the rows without signatures, each with some of one
 // venue's trades, and whether the batch is within MaxBatch when each omission is counted as a row. Only a
 // cancellation can both name a venue and have the parties' signatures.
-func (b *Batch) bundlesFit() bool {
+func (b *parsed) bundlesFit() bool {
 	next, bundled := 0, 0
-	size := len(b.Rows)
+	size := b.Len()
 	for i := range b.Bundles {
 		bundle := &b.Bundles[i]
-		if bundle.Count == 0 || bundle.First < next || bundle.First+bundle.Count > len(b.Rows) {
+		if bundle.Count == 0 || bundle.First < next || bundle.First+bundle.Count > b.Len() {
 			return false
 		}
 		next = bundle.First + bundle.Count
-		venue := b.Rows[bundle.First].Venue
+		venue := b.bundledBy(bundle.First)
 		for row := bundle.First; row < next; row++ {
-			if venue == 0 || b.Rows[row].bundledBy() != venue {
+			if venue == 0 || b.bundledBy(row) != venue {
 				return false
 			}
 		}
 		bundled += bundle.Count
 		size += len(bundle.Omitted)
 	}
-	for i := range b.Rows {
-		if row := &b.Rows[i]; row.Venue != 0 && row.Signatures != nil && !maySignAVenuesIdentity(row.Kind) {
-			return false
+	signed := 0
+	for i := range b.others {
+		if row := &b.others[i]; row.Signatures != nil {
+			if row.Venue != 0 && !maySignAVenuesIdentity(row.Kind) {
+				return false
+			}
+			signed++
 		}
 	}
-	return bundled+b.signedRows() == len(b.Rows) && size <= MaxBatch
+	return bundled+signed == b.Len() && size <= MaxBatch
 }
 
 // maySignAVenuesIdentity reports whether a row of some kind may name a venue, and yet have signatures of its own.
@@ -93,24 +97,19 @@ func maySignAVenuesIdentity(kind protocol.RowKind) bool {
 
 // CheckBundles says what is wrong with the signature on each of some of the batch's bundles. It verifies them together.
 func (b *Batch) CheckBundles(net *protocol.Network, bundles []Bundle) []protocol.Reason {
-	return b.checkBundles(net, bundles, b.leavesOf(net, bundles))
-}
-
-func (b *Batch) checkBundles(net *protocol.Network, bundles []Bundle, leaves [][]protocol.Hash) []protocol.Reason {
-	signed := make([]protocol.Bundle, len(bundles))
-	for i, bundle := range bundles {
-		signed[i] = protocol.Bundle{Venue: net.VenueName(b.Rows[bundle.First].Venue), Seed: bundle.Seed, Omitted: bundle.Omitted, Signature: bundle.Signature}
-	}
-	return net.CheckBundlesAt(b.ConfigVersion, signed, leaves)
-}
-
-// leavesOf returns the leaves of each of some of the batch's bundles.
-func (b *Batch) leavesOf(net *protocol.Network, bundles []Bundle) [][]protocol.Hash {
 	var o protocol.Obligation
-	leaves := make([][]protocol.Hash, len(bundles))
+	return checkBundles(net, b.ConfigVersion, bundles, func(bundle Bundle) (protocol.Venue, []protocol.Hash) {
+		rows, seeded := b.Rows[bundle.First:], protocol.Bundle{Seed: bundle.Seed}
+		return rows[0].Venue, seeded.Leaves(bundle.Count, func(j int) *protocol.Obligation { return rows[j].spell(net, &o) })
+	})
+}
+
+func checkBundles(net *protocol.Network, signedIn uint32, bundles []Bundle, contents func(Bundle) (_ protocol.Venue, leaves []protocol.Hash)) []protocol.Reason {
+	signed, leaves := make([]protocol.Bundle, len(bundles)), make([][]protocol.Hash, len(bundles))
 	for i, bundle := range bundles {
-		seeded := protocol.Bundle{Seed: bundle.Seed}
-		leaves[i] = seeded.Leaves(bundle.Count, func(j int) *protocol.Obligation { return b.Rows[bundle.First+j].spell(net, &o) })
+		var venue protocol.Venue
+		venue, leaves[i] = contents(bundle)
+		signed[i] = protocol.Bundle{Venue: net.VenueName(venue), Seed: bundle.Seed, Omitted: bundle.Omitted, Signature: bundle.Signature}
 	}
-	return leaves
+	return net.CheckBundlesAt(signedIn, signed, leaves)
 }

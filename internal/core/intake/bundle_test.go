@@ -27,8 +27,16 @@ func TestBundlesMustCoverJustTheRowsWithoutSignatures(t *testing.T) {
 		"empty, before another":        {rows: []Row{first}, bundles: []Bundle{{}, {Count: 1}}},
 		"past the end":                 {rows: []Row{first}, bundles: []Bundle{{Count: 2}}},
 	} {
-		if b := (Batch{Rows: c.rows, Bundles: c.bundles}); b.bundlesFit() != c.fit {
+		if b := (Batch{Rows: c.rows, Bundles: c.bundles}); fits(&b) != c.fit {
 			t.Errorf("%s: the bundles fit: %v", name, !c.fit)
 		}
 	}
+}
+
+func fits(b *Batch) bool {
+	p := parsed{Bundles: b.Bundles, columns: columns{others: b.Rows}}
+	for i := range b.Rows {
+		p.places = append(p.places, rowPlace{at: uint32(i)})
+	}
+	return p.bundlesFit()
 }

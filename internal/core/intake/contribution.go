@@ -34,6 +34,12 @@ func (b *savedBatch) add(row *Row) {
 	b.runs = appendRun(b.runs, run)
 }
 
+// extend appends obligations that came just as the last did.
+func (b *savedBatch) extend(terms []netting.Obligation) {
+	b.terms = append(b.terms, terms...)
+	b.runs[len(b.runs)-1].Count += len(terms)
+}
+
 func (b savedBatch) end() int { return b.first + len(b.terms) }
 
 // tailRows is how many of a cycle's newest obligations a shard keeps in memory: two megabytes. A

@@ -87,10 +87,10 @@ func (s *Shard) screen(keys []byte, early bool) []bool {
 	return maybe
 }
 
-func (s *Shard) hasEarlyDate(rows []Row) bool {
+func (s *Shard) hasEarlyDate(batch *Prepared) bool {
 	var unmarked []protocol.Date
-	for i := range rows {
-		if date := rows[i].TradeDate; !slices.Contains(unmarked, date) {
+	for i := range batch.Len() {
+		if date := batch.date(i); !slices.Contains(unmarked, date) {
 			// With more dates than a window has, it is cheaper to screen every row.
 			if len(unmarked) > s.net.TradeDays+1 || s.has(earlyDateKey(date)) {
 				return true

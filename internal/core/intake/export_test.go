@@ -29,3 +29,15 @@ func (s *Shard) SidePagesWritten() uint64 { return s.matching.unmatched.pages.la
 func (s *Shard) SidePagesOverdue() int {
 	return max(0, len(s.matching.unmatched.pages.unwritten)-unwrittenPages)
 }
+
+// AsBatch returns the batch that was prepared.
+func (p *Prepared) AsBatch() Batch { return p.batch() }
+
+// OneByOne makes no row of the batch count as plain.
+func (p *Prepared) OneByOne() *Prepared {
+	p.others = p.allRows()
+	for i := range p.places {
+		p.places[i] = rowPlace{at: uint32(i)}
+	}
+	return p
+}

@@ -21,10 +21,14 @@ const (
 type shortKey [shortKeySize]byte
 
 func shortKeyOf(date protocol.Date, identity protocol.Hash) (key shortKey) {
+	key.set(date, &identity)
+	return key
+}
+
+func (key *shortKey) set(date protocol.Date, identity *protocol.Hash) {
 	key[0] = keyIdentity
 	binary.BigEndian.PutUint32(key[1:], uint32(date))
 	copy(key[5:], identity[len(identity)-fingerprintSize:]) // The first bytes chose the shard.
-	return key
 }
 
 func (s *Shard) shortKey(row *Row) shortKey {

@@ -387,7 +387,7 @@ func (s *Shard) judgeRequest(row *Row, signedIn uint32) sideRuling {
 
 // answerOneSided is answerRow for a row that one party has signed. It also says whether the row changed anything.
 func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol.Answer, changed bool) {
-	row := &a.batch.Rows[i]
+	row := a.batch.row(i)
 	a.indexes = append(a.indexes, uint32(s.saved))
 	trail := s.matching.screened.nextTrail(!maybeSaved && !a.taken.mayHave(a.key(i)))
 	ruling := s.judgeOneSided(row, trail, a.batch.ConfigVersion, a.earliest, a.latest)

@@ -117,7 +117,7 @@ func signedEarlierSide(records machine.Records, first Ref, later *Row, number ro
 // match ends two sides, saves their trade at the later one's place, and returns the later one's answer.
 func (s *Shard) match(a *answering, i int, trail *sideTrail, ruling *sideRuling) protocol.Answer {
 	m := &s.matching
-	row, first := &a.batch.Rows[i], &ruling.opposite.Row
+	row, first := a.batch.row(i), &ruling.opposite.Row
 	earlierSide, laterSide := first.Obligation(s.net), row.Obligation(s.net)
 	if !laterSide.Matches(&earlierSide) {
 		panic(fmt.Sprintf("the side %q is matched with one that does not agree with it", row.Side.Reference))

@@ -15,97 +15,109 @@ import (
 //
 // Several goroutines may use it at once, and none may change its rows.
 type Prepared struct {
-	Batch
-	net      *protocol.Network // any that has all the batch's names
-	keys     []byte            // each row's short key, end to end
+	parsed
+	spelling *protocol.Spelling
+	keys     []byte // each row's short key, end to end
 	pageSums []protocol.Hash
 	sides    sideHashes
 
-	bundleLeaves func() [][]protocol.Hash // works them out at its first call
+	// leaves has an entry for each row. It is first the hash of the row's identity, and then its leaf if it is in a bundle.
+	leaves  []protocol.Hash
+	leafing sync.Once
 
 	foreseeing sync.Once
 	foreseen   uint64        // the cycle for which allSaved acknowledges every row
-	allSaved   protocol.Tree // nil if a row is one-sided, since its answer cannot be foreseen
+	allSaved   protocol.Tree // nil if many rows are one-sided, since their answers cannot be foreseen
 }
 
 // Prepare parses a batch as ParseBatch does.
 func Prepare(net *protocol.Network, data []byte) (*Prepared, error) {
-	batch, err := ParseOrdered(net, data)
+	batch, err := parse(net, data)
 	if err != nil {
 		return nil, err
 	}
-	p := &Prepared{Batch: batch, net: net, keys: make([]byte, 0, len(batch.Rows)*shortKeySize)}
-	var id protocol.Identity
-	identity := func(row int) *protocol.Identity {
-		id = p.Rows[row].Identity(net)
-		return &id
-	}
-	for row, hash := range protocol.IdentityHashes(len(p.Rows), identity) {
-		shard := net.ShardOf(hash)
-		if len(p.Rows[row].TradeID) == protocol.PairIDSize {
-			shard = net.Shard(identity(row)) // A pair's id does not pick its shard.
+	p := &Prepared{parsed: batch, spelling: batch.spell(net), keys: make([]byte, batch.Len()*shortKeySize), leaves: make([]protocol.Hash, batch.Len())}
+	p.spelling.IdentityHashes(p.leaves)
+	for row := range p.leaves {
+		shard := net.ShardOf(p.leaves[row])
+		if !p.plain(row) && len(p.row(row).TradeID) == protocol.PairIDSize {
+			shard = net.Shard(new(p.row(row).Identity(net))) // A pair's id does not pick its shard.
 		}
 		if shard != p.Shard {
 			return nil, wire.ErrMalformed
 		}
-		key := shortKeyOf(p.Rows[row].TradeDate, hash)
-		p.keys = append(p.keys, key[:]...)
+		(*shortKey)(p.keys[row*shortKeySize:]).set(p.date(row), &p.leaves[row])
 	}
-	p.sides = hashSides(p.Rows)
+	p.sides = hashSides(p.others)
 	p.pageSums = make([]protocol.Hash, len(p.pageOffsets)-1)
 	hashes.Sum(p.pageSums, nil, func(page int) []byte { return data[p.pageOffsets[page]:p.pageOffsets[page+1]] })
-	p.bundleLeaves = sync.OnceValue(func() [][]protocol.Hash { return p.leavesOf(net, p.Bundles) })
 	return p, nil
 }
 
-// CheckBundles is [Batch.CheckBundles] for some bundles that follow each other. Their leaves are kept for the answers.
-func (p *Prepared) CheckBundles(net *protocol.Network, bundles []Bundle) []protocol.Reason {
-	if len(bundles) == 0 {
-		return nil
-	}
-	first := slices.IndexFunc(p.Bundles, func(b Bundle) bool { return b.First == bundles[0].First })
-	return p.checkBundles(net, bundles, p.bundleLeaves()[first:][:len(bundles)])
+// Unchecked returns the rows that are for [CheckRows]. Parsing has shown that the others have no fault in themselves.
+func (p *Prepared) Unchecked() []Row { return p.others }
+
+// bundleLeaves returns the leaves of the bundles' rows, in their places among all the rows.
+func (p *Prepared) bundleLeaves() []protocol.Hash {
+	p.leafing.Do(func() {
+		for _, b := range p.Bundles {
+			p.spelling.Slice(b.First, b.First+b.Count).BundleLeaves(p.leaves[b.First:][:b.Count], b.Seed)
+		}
+	})
+	return p.leaves
 }
+
+// CheckBundles is [Batch.CheckBundles]. The leaves are kept for the answers.
+func (p *Prepared) CheckBundles(net *protocol.Network, bundles []Bundle) []protocol.Reason {
+	return checkBundles(net, p.ConfigVersion, bundles, func(b Bundle) (protocol.Venue, []protocol.Hash) {
+		return p.bundledBy(b.First), p.bundleLeaves()[b.First:][:b.Count]
+	})
+}
+
+// fewAmong reports whether it is cheaper to change so many leaves of a tree than to build it.
+func fewAmong(some, rows int) bool { return some <= rows/4 }
 
 // Foresee builds the tree of answers for the usual case, in which every row is acknowledged for this cycle. Only its first call does anything.
 func (p *Prepared) Foresee(cycle uint64) {
 	p.foreseeing.Do(func() {
-		for i := range p.Rows {
-			if p.Rows[i].OneSided() {
-				return
-			}
+		if fewAmong(len(p.sides.slots), p.Len()) {
+			usual := &protocol.Answer{Cycle: cycle}
+			p.foreseen = cycle
+			p.allSaved = p.buildTree(func(int) *protocol.Answer { return usual })
 		}
-		p.foreseen = cycle
-		p.allSaved = p.buildTree(func(int) protocol.Answer { return protocol.Answer{Cycle: cycle} })
 	})
 }
 
-// treeOf returns the tree over the answers to the batch's rows.
-func (p *Prepared) treeOf(answers []protocol.Answer) protocol.Tree {
-	usual := protocol.Answer{Cycle: answers[0].Cycle}
-	if !slices.ContainsFunc(answers, func(a protocol.Answer) bool { return a != usual }) {
-		p.Foresee(usual.Cycle)
-		if p.allSaved != nil && p.foreseen == usual.Cycle {
-			return p.allSaved
+// treeOf returns the tree over the answers to the batch's rows. All but the unusual rows are acknowledged for a cycle.
+func (p *Prepared) treeOf(answers []protocol.Answer, cycle uint64, unusual []int) protocol.Tree {
+	if fewAmong(len(unusual), p.Len()) {
+		p.Foresee(cycle)
+		if p.allSaved != nil && p.foreseen == cycle {
+			return p.allSaved.With(unusual, p.answerLeaves(answers, unusual))
 		}
 	}
-	return p.buildTree(func(row int) protocol.Answer { return answers[row] })
+	usual := &protocol.Answer{Cycle: cycle}
+	return p.buildTree(func(row int) *protocol.Answer {
+		if _, differs := slices.BinarySearch(unusual, row); differs {
+			return &answers[row]
+		}
+		return usual
+	})
 }
 
-func (p *Prepared) buildTree(answer func(row int) protocol.Answer) protocol.Tree {
-	var o protocol.Obligation
-	bundles, leaves := p.Bundles, p.bundleLeaves()
-	return protocol.NewTree(protocol.AnswerLeaves(len(p.Rows), func(row int) (*protocol.Obligation, protocol.Answer) {
-		p.Rows[row].spellSigned(p.net, &o)
-		if o.FromVenue() {
-			if row >= bundles[0].First+bundles[0].Count {
-				bundles = bundles[1:]
-				leaves = leaves[1:]
-			}
-			o.Salt = protocol.SaltOf(leaves[0][row-bundles[0].First])
-		}
-		return &o, answer(row)
-	}))
+func saltIn(leaf *protocol.Hash) *protocol.Salt { return (*protocol.Salt)(leaf[:]) }
+
+// answerLeaves returns the leaves of the answers to some of the rows.
+func (p *Prepared) answerLeaves(answers []protocol.Answer, rows []int) []protocol.Hash {
+	leaves, salts := make([]protocol.Hash, len(rows)), p.bundleLeaves()
+	p.spelling.Pick(rows).AnswerLeaves(leaves, func(i int) (*protocol.Answer, *protocol.Salt) { return &answers[rows[i]], saltIn(&salts[rows[i]]) })
+	return leaves
+}
+
+func (p *Prepared) buildTree(answer func(row int) *protocol.Answer) protocol.Tree {
+	leaves, salts := make([]protocol.Hash, p.Len()), p.bundleLeaves()
+	p.spelling.AnswerLeaves(leaves, func(row int) (*protocol.Answer, *protocol.Salt) { return answer(row), saltIn(&salts[row]) })
+	return protocol.NewTree(leaves)
 }
 
 // TakePreparedFrom has the shard ask for each batch that it is about to answer. The source returns nil for one that it does not have.

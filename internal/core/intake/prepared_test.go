@@ -72,7 +72,7 @@ func TestABatchPreparedBeforeAMotionIsAnsweredAlikeAndLeftUnchanged(t *testing.T
 				w.Shards[0].TakePreparedFrom(func(protocol.Hash) *intake.Prepared { return prepared })
 			}
 			w.Block(protocol.Council, w.Store(&batch))
-			story.Want(t, "the prepared rows", prepared.Encode(), batch.Encode())
+			story.Want(t, "the prepared rows", new(prepared.AsBatch()).Encode(), batch.Encode())
 			return w.Answered[len(w.Answered)-1]
 		}
 		want := answer(false)

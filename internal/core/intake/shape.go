@@ -15,7 +15,7 @@ func PartRef(first Ref, index int) Ref {
 }
 
 // PartCount returns how many obligations the row's trade makes.
-func (r *Row) PartCount() int { return r.amounts().PartCount() }
+func (r *Row) PartCount() int { return max(1, int(r.Shape)) }
 
 // PartOf returns the place in the row's trade of its obligation with this index.
 func (r *Row) PartOf(index int) protocol.PartOf { return r.amounts().PartOf(index) }

@@ -51,9 +51,10 @@ type Ref = protocol.Position
 
 // An Answered batch has one answer, and one leaf, for each of its obligations.
 type Answered struct {
-	Batch   protocol.Hash
-	Origin  int
-	Claim   protocol.Claim
+	Batch  protocol.Hash
+	Origin int
+	Claim  protocol.Claim
+	// Answers may be shared with other batches, so nobody may change them.
 	Answers []protocol.Answer
 	Tree    protocol.Tree
 	// Saved says, for each row, whether it saved an obligation, a cancellation or a one-sided row for the first time.

@@ -26,7 +26,7 @@ func readSignaturePage(r *wire.Reader) signaturePage {
 
 // fileSides ends a batch's work on sides, and returns as much of the batch as must stay readable.
 // If it is the only copy of some side, that is all of it, and its layout is told where the signatures are.
-func (s *Shard) fileSides(rows []Row, data []byte, l *layout) (readable []byte) {
+func (s *Shard) fileSides(batch *Prepared, data []byte, l *layout) (readable []byte) {
 	s.writeSidePages()
 	if !s.matching.screened.relied {
 		return data[:l.pages[len(l.pages)-1].offset]
@@ -34,8 +34,8 @@ func (s *Shard) fileSides(rows []Row, data []byte, l *layout) (readable []byte) 
 	l.signatures = make([]signaturePage, len(l.pages))
 	start, end := len(data), len(data)
 	l.signatures[len(l.pages)-1].offset = uint32(end)
-	for i := len(rows) - 1; i >= 0; i-- {
-		start -= len(rows[i].signatureBytes())
+	for i := batch.Len() - 1; i >= 0; i-- {
+		start -= batch.signatureSize(i)
 		if i%pageRows == 0 {
 			l.signatures[i/pageRows] = signaturePage{offset: uint32(start), sum: crc32.Checksum(data[start:end], castagnoli)}
 			end = start
@@ -70,7 +70,7 @@ func carriedSide(records machine.Records, number rowNumber) (Row, bool) {
 // sideInBatch returns the one-sided row with a number, and the cycle for which it was ordered.
 func (s *Shard) sideInBatch(number rowNumber, signed bool) (_ Row, cycle uint64) {
 	if number.batch() > s.open.last {
-		return s.answering.batch.Rows[number.row()], s.Open()
+		return *s.answering.batch.row(number.row()), s.Open()
 	}
 	l := s.layouts.get(s.records, s.index, number.batch())
 	if row, ok := s.matching.recent.get(s.matching.unmatched.pages.find(number), number); ok {

@@ -42,7 +42,7 @@ func unevenBatch(c *cast.Cast, number, rows int, venue string) []byte {
 }
 
 // BenchmarkStages times what an authority does with a peer's batch. It gives the quickest tenth's time for each stage, which a
-// busy host disturbs least. A venue's rows go no further than their tree, since no member here has given a mandate.
+// busy host disturbs least.
 func BenchmarkStages(b *testing.B) {
 	const batches, rows = 40, 2048
 	c := cast.New(cast.WithSize(600, 3000), cast.WithVenues, func(g *protocol.Genesis) { g.RaiseLimits(1_000_000) })
@@ -66,6 +66,7 @@ func BenchmarkStages(b *testing.B) {
 			for b.Loop() {
 				k := &keeper{B: b, cast: c, dir: b.TempDir(), blobs: blobs}
 				k.open()
+				k.giveMandates()
 				for _, data := range all {
 					k.passStages(data, stage)
 				}
@@ -88,14 +89,11 @@ func (k *keeper) passStages(data []byte, stage func(name string, work func())) {
 	stage("parse", func() { p, err = intake.Prepare(net, data) })
 	k.must(err)
 	stage("check", func() {
-		if intake.FirstFault(intake.CheckRows(net, 0, p.Rows)) != protocol.OK || intake.FirstFault(p.CheckBundles(net, p.Bundles)) != protocol.OK {
+		if intake.FirstFault(intake.CheckRows(net, 0, p.Unchecked())) != protocol.OK || intake.FirstFault(p.CheckBundles(net, p.Bundles)) != protocol.OK {
 			k.Fatal("the batch is not sound")
 		}
 	})
 	stage("tree", func() { p.Foresee(1) })
-	if len(p.Bundles) > 0 {
-		return
-	}
 	k.TakePreparedFrom(func(protocol.Hash) *intake.Prepared { return p })
 	stage("shard", func() {
 		answered := k.Apply(0, []machine.Entry{{Attestation: protocol.Attestation{Claim: intake.StoredClaim(0, 0, hash)}, Items: [][]byte{data}}})
@@ -103,4 +101,15 @@ func (k *keeper) passStages(data []byte, stage func(name string, work func())) {
 			k.Fatal("a row is not saved")
 		}
 	})
+}
+
+// giveMandates has every member give the first venue a mandate.
+func (k *keeper) giveMandates() {
+	var mandates []protocol.Mandate
+	for _, m := range k.cast.Net.Members {
+		mandates = append(mandates, k.cast.Mandate(protocol.Mandate{Member: m.Name, Venue: k.cast.Net.Venues[0].Name, Number: 1, Limits: protocol.Limits{Cash: 1, Face: 1}}))
+	}
+	for some := range slices.Chunk(mandates, 64) {
+		k.Apply(0, []machine.Entry{machine.MandatesEntry(some...)})
+	}
 }

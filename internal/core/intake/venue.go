@@ -42,6 +42,9 @@ func (s *Shard) venueLimitReached() bool {
 	return false
 }
 
+// admitsParties is the part of refusal that looks at the parties or the security of a plain row.
+func (s *Shard) admitsParties(row *Row) bool { return s.bar(row) == protocol.OK && s.mandated(row) }
+
 // refusal says why a row whose identity is new may not be saved now.
 func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Date) protocol.Reason {
 	bundled := row.bundledBy() != 0

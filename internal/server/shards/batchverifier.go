@@ -157,7 +157,7 @@ func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Prepared, ski
 		}
 		return batch.CheckBundles(net, bundles)
 	}
-	return intake.FirstFault(apiserver.MapChunks(w.checkers, w.origin.String(), batch.Rows, rowsPerSum, checkRows)) == protocol.OK &&
+	return intake.FirstFault(apiserver.MapChunks(w.checkers, w.origin.String(), batch.Unchecked(), rowsPerSum, checkRows)) == protocol.OK &&
 		intake.FirstFault(apiserver.Map(w.checkers, w.origin.String(), batch.Bundles, checkBundles)) == protocol.OK
 }
 
@@ -221,7 +221,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	if !late && !checkFirst {
 		d.shelf.put(a.hash, batch, len(a.data), net.Shards)
 	}
-	spare := !late && !checkFirst && len(batch.Bundles) == 0 && w.spares.pass(w.origin, a.hash, len(batch.Rows), time.Now())
+	spare := !late && !checkFirst && len(batch.Bundles) == 0 && w.spares.pass(w.origin, a.hash, batch.Len(), time.Now())
 	var overtaken atomic.Bool
 	bad := !spare && !w.sound(net, batch, func() bool {
 		if !late && w.ordered(batch.Shard, a.hash) {

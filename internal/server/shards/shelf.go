@@ -39,7 +39,7 @@ func (s *shelf) put(hash protocol.Hash, batch *intake.Prepared, size, shelves in
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropStale()
-	size += preparedBatchBytes + len(batch.Rows)*preparedRowBytes
+	size += preparedBatchBytes + batch.Len()*preparedRowBytes
 	for s.bytes+size > shelvedBytes/shelves {
 		most := slices.Max(s.bytesOf[:])
 		if most <= s.bytesOf[batch.Origin]+size {

@@ -34,7 +34,8 @@ func TestOneOriginCannotKeepTheOthersOffAShelf(t *testing.T) {
 		var s shelf
 		put := func(origin, count int) {
 			for i := range count {
-				batch := &intake.Prepared{Batch: intake.Batch{Header: intake.Header{Origin: origin}}}
+				batch := new(intake.Prepared)
+				batch.Origin = origin
 				s.put(protocol.Hash{byte(origin), byte(i)}, batch, shelvedBytes/room-preparedBatchBytes, 1)
 			}
 		}

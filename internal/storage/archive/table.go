@@ -79,10 +79,6 @@ func (t *table) mayHave(hashes []uint32, maybe []bool) {
 }
 
 func (t *table) put(key, value []byte) {
-	hash := hashKey(key)
-	if _, ok := t.get(hash, key); ok {
-		panic(fmt.Sprintf("archive: key %x put twice", key))
-	}
 	if 2*t.count >= len(t.slots) {
 		old := t.slots
 		t.slots = make([]slot, max(2*len(old), 64, 1<<bits.Len(uint(t.expected))))
@@ -92,13 +88,23 @@ func (t *table) put(key, value []byte) {
 			}
 		}
 	}
+	hash, mask := hashKey(key), uint32(len(t.slots)-1)
+	free := hash & mask
+	for ; t.slots[free].hash != 0; free = (free + 1) & mask {
+		if t.slots[free].hash != hash {
+			continue
+		}
+		if found, _ := t.record(t.slots[free]); bytes.Equal(found, key) {
+			panic(fmt.Sprintf("archive: key %x put twice", key))
+		}
+	}
 	need := 2*binary.MaxVarintLen64 + len(key) + len(value)
 	last := len(t.chunks) - 1
 	if last < 0 || cap(t.chunks[last])-len(t.chunks[last]) < need {
 		t.chunks = append(t.chunks, make([]byte, 0, max(need, min(t.size, chunkSize))))
 		last++
 	}
-	t.place(slot{hash: hash, chunk: uint32(last), offset: uint32(len(t.chunks[last]))})
+	t.slots[free] = slot{hash: hash, chunk: uint32(last), offset: uint32(len(t.chunks[last]))}
 	t.chunks[last] = index.Append(t.chunks[last], key, value)
 	t.count++
 	t.size += len(key) + len(value)

@@ -1,0 +1,75 @@
+package protocol_test
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/protocol"
+)
+
+func TestASpellingHasTheHashesOfItsRows(t *testing.T) {
+	net := cast.New(cast.WithVenues).Net
+	plain := protocol.Obligation{
+		Identity: protocol.Identity{TradeDate: cast.Today, Buyer: "ada", Seller: strings.Repeat("b", protocol.MaxName), TradeID: "T1", Venue: cast.Venues[1]},
+		Terms:    protocol.Terms{ISIN: "GILT", Quantity: 1 << 62, Cash: 127},
+		Salt:     protocol.Salt{1, 2},
+	}
+	shaped, signed := plain, plain
+	shaped.Shape = 2
+	shaped.LastDay = cast.Today
+	signed.Venue = ""
+	signed.BuyerSignature[3] = 1
+	signed.SellerSignature[4] = 2
+	free := signed
+	free.Kind = protocol.FreeDelivery
+	rows := slices.Repeat([]protocol.Obligation{plain, shaped, signed, free, plain.Cancellation(), signed.AsSide(protocol.SellerParty, "S"), plain}, 5)
+
+	var s protocol.Spelling
+	for i := range rows {
+		if o := &rows[i]; i%7 == 0 {
+			s.AddPlain(net.PlainHead(2, o.TradeDate), o.Buyer, o.Seller, []byte(o.TradeID), o.ISIN, o.Quantity, o.Cash)
+		} else {
+			s.Add(o)
+		}
+	}
+	bundle := protocol.Bundle{Seed: [32]byte{7}}
+	answers := []protocol.Answer{{Cycle: 300}, {Reason: protocol.Conflict, Differs: protocol.TermCash}}
+	identities, leaves, answered := make([]protocol.Hash, len(rows)), make([]protocol.Hash, len(rows)), make([]protocol.Hash, len(rows))
+	s.IdentityHashes(identities)
+	s.BundleLeaves(leaves, bundle.Seed)
+	s.AnswerLeaves(answered, func(i int) (*protocol.Answer, *protocol.Salt) { return &answers[i/10%2], &rows[i].Salt })
+	for i := range rows {
+		o := &rows[i]
+		if identities[i] != o.Hash() || o.FromVenue() && leaves[i] != bundle.Leaf(o) || answered[i] != protocol.Leaf(protocol.AppendAnswer(nil, o, answers[i/10%2])) {
+			t.Errorf("row %d has a wrong hash", i)
+		}
+	}
+}
+
+func TestATreeWithOtherLeavesIsTheTreeOverThem(t *testing.T) {
+	for size := 1; size < 10; size++ {
+		leaves := make([]protocol.Hash, size)
+		for i := range leaves {
+			leaves[i][0] = byte(i)
+		}
+		tree := protocol.NewTree(slices.Clone(leaves))
+		for set := range 1 << size {
+			var places []int
+			var others []protocol.Hash
+			want := slices.Clone(leaves)
+			for i := range size {
+				if set>>i&1 == 1 {
+					want[i][1] = 1
+					places = append(places, i)
+					others = append(others, want[i])
+				}
+			}
+			if !reflect.DeepEqual(tree.With(places, others), protocol.NewTree(want)) || !reflect.DeepEqual(tree, protocol.NewTree(leaves)) {
+				t.Fatalf("a tree of %d is wrong with others at %v", size, places)
+			}
+		}
+	}
+}
