@@ -84,7 +84,8 @@ func (t Tree) With(places []int, leaves []Hash) Tree {
 		return t
 	}
 	changed := make(Tree, len(t))
-	places, leaves = slices.Clone(places), slices.Clone(leaves)
+	places = slices.Clone(places)
+	leaves = slices.Clone(leaves)
 	for height := range t {
 		level := slices.Clone(t[height])
 		changed[height] = level
