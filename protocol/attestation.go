@@ -67,10 +67,12 @@ const (
 	LeftOpen
 	// GatewaySeals marks an entry of the council's log that holds gateways' seals. No node signs it.
 	GatewaySeals
+	// Mend says that the signer has fitted the open cycle's drafts so far, and calls for the mend with this [MendNumber].
+	Mend
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued", "served", "left-open", "gateway-seals"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing", "draft", "recovering", "away", "made-up", "queued", "served", "left-open", "gateway-seals", "mend"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -88,7 +90,7 @@ func (k Kind) Lists() bool {
 
 // IsVote reports whether the council's log orders a claim of this kind as soon as five authorities have signed it.
 func (k Kind) IsVote() bool {
-	return slices.Contains([]Kind{Cut, Deadline, BalanceCheckDue, Draft, RetentionCutoff, Renewal, Enacted, Away, MadeUp, Queued, Served}, k)
+	return slices.Contains([]Kind{Cut, Deadline, BalanceCheckDue, Draft, Mend, RetentionCutoff, Renewal, Enacted, Away, MadeUp, Queued, Served}, k)
 }
 
 // MarksRows reports whether a claim of this kind only routes an entry of the council's log, whose items members or venues have signed.

@@ -165,3 +165,6 @@ func (n *Network) RefitsAfterSweeps() bool { return n.ProtocolVersion() >= 4 }
 
 // WithholdsSettledShare reports whether only operators are told what share of its value a cycle settled. Nothing replicated depends on that.
 func (n *Network) WithholdsSettledShare() bool { return n.ProtocolVersion() >= 4 }
+
+// NetsPromptly reports whether netting after the cut-off has few steps: drafts are mended as rows come, and the cut abandons a whole draft that five authorities have yet to fit.
+func (n *Network) NetsPromptly() bool { return n.ProtocolVersion() >= 4 }

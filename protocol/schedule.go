@@ -119,7 +119,7 @@ func (n *Network) beginPeriod(start time.Time, ms int64) {
 	n.CycleMS = ms
 }
 
-// ClockVote returns an authority's vote for a Cut, a BalanceCheckDue, a Draft, a RetentionCutoff or an Away. Its root names the vote
+// ClockVote returns an authority's vote for a Cut, a BalanceCheckDue, a Draft, a Mend, a RetentionCutoff or an Away. Its root names the vote
 // round and counts the changes of the schedule. The vote has no effect once the log has moved on from either. Later
 // roots sort higher.
 func (n *Network) ClockVote(kind Kind, number, round uint64) Claim {

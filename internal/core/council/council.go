@@ -135,6 +135,8 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 		case protocol.Draft:
 			c.concludeNow()
 			c.takeDraftVote(e)
+		case protocol.Mend:
+			c.takeMendVote(e)
 		case protocol.Away:
 			c.concludeNow()
 			c.takeAway(e)

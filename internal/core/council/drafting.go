@@ -2,6 +2,7 @@ package council
 
 import (
 	"math"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/core/netting"
 )
@@ -15,6 +16,9 @@ type drafting struct {
 	draft  Draft
 	// busy says that the next is being fitted.
 	busy bool
+	// stop ends that early, if the cut abandons it. fitted is how many obligations the last mark had.
+	stop   *atomic.Bool
+	fitted int
 }
 
 // horizon returns the last height whose obligations may be tallied for now.
@@ -29,13 +33,28 @@ func (d *drafting) horizon() uint64 {
 }
 
 // Heed tells the tally of the council's marks. While its cycle may get more, it takes nothing from a later block than the council has seen.
-// It must first be told before any chunk, and does not listen while a draft is being fitted.
+// It must first be told before any chunk, and while a draft is being fitted it listens only for the end of that.
 func (t *Tally) Heed(marks Marks) {
-	if !t.drafting.busy {
-		t.drafting.marks = marks
-		t.drain()
+	d := &t.drafting
+	if !d.busy {
+		d.marks = marks
+		t.goOn()
+	} else if marks.abandons && d.passed+1 == marks.Len() {
+		d.stop.Store(true)
+		d.marks = marks
 	}
 }
+
+// goOn takes back a draft that the cut has abandoned, which this host may have finished, and tallies what it can.
+func (t *Tally) goOn() {
+	if d := &t.drafting; d.marks.abandons && d.passed == d.marks.Len() {
+		t.rows.AbandonDraft()
+	}
+	t.drain()
+}
+
+// Unfitted returns how many obligations the tally has been given since the last mark that it has passed.
+func (t *Tally) Unfitted() int { return t.given() - t.drafting.fitted }
 
 // Awaits returns the height of the first of some marks up to which the tally is not known to have all that a shard saved, or zero.
 func (t *Tally) Awaits(shard int, marks Marks) (height uint64) {
@@ -79,12 +98,14 @@ func (c *Council) nettingLimits() netting.Limits {
 }
 
 // WorthDrafting reports whether the tally has been given so many obligations that its book will be a large one.
-func (t *Tally) WorthDrafting() bool {
+func (t *Tally) WorthDrafting() bool { return t.given() >= t.limits.Small }
+
+func (t *Tally) given() int {
 	given := t.carried.len()
 	for shard := range t.shards {
 		given += int(t.shards[shard].tallied) + t.shards[shard].queued
 	}
-	return given >= t.limits.Small
+	return given
 }
 
 // AtMark reports whether the tally has taken all that comes before its next mark.
@@ -106,11 +127,20 @@ func (t *Tally) DraftDue() func() Draft {
 			held = append(held, uint32(position))
 		}
 	}
-	t.drafting.busy = true
-	d := t.drafting
-	struck, request := union(held, t.untried(t.venues.over)), requestUnder(d.rules, d.marks.list[d.passed].funds)
+	d := &t.drafting
+	d.busy = true
+	d.fitted = t.rows.Len()
+	m, members := d.marks.list[d.passed], len(d.rules.Members)
+	struck, request := union(held, t.untried(t.venues.over)), requestUnder(d.rules, m.funds)
+	d.stop = new(atomic.Bool)
+	d.stop.Store(d.marks.abandons && d.passed+1 == d.marks.Len())
+	request.Stop = d.stop
 	return func() Draft {
-		fit := t.rows.Draft(struck, request, len(d.rules.Members))
+		if m.mend {
+			t.rows.Mend(struck, request, members)
+			return Draft{Mend: true}
+		}
+		fit := t.rows.Draft(struck, request, members)
 		return Draft{Legs: fit.Legs, Wanting: fit.Wanting}
 	}
 }
@@ -128,7 +158,7 @@ func (t *Tally) PassMark(draft Draft) {
 	t.drafting.busy = false
 	t.drafting.passed++
 	t.drafting.draft = draft
-	t.drain()
+	t.goOn()
 }
 
 // LastDraft returns how many marks the tally has passed, and the draft of the last.

@@ -15,12 +15,17 @@ import (
 // was divided, so the log says that. Five clocks call for a draft, and the council asks both ledgers for their balances. The block
 // that has both answers is the draft's mark. The tally fits the draft behind the council's back, and when five authorities
 // say that they have it, its legs go ahead to the ledgers. Only the marks are state: a restart fits the drafts again.
+//
+// From version 4, five authorities that have fitted all so far may also call for a mend. That is a repair with no balance check
+// and no stage, whose mark is the block of the vote. So mends follow each other as fast as the hosts allow, up to the cut.
 
 // drafts is how far the drafts of cycle settled+1 have come. It is cleared by that cycle's first attempt.
 type drafts struct {
-	steps int // how many votes have been taken
+	steps int // how many votes for drafts have been taken
 	marks []mark
-	// asked is, by ledger, the instruction whose receipt the next mark waits for.
+	// mending says that the present block has taken a vote for a mend.
+	mending bool
+	// asked is, by ledger, the instruction whose receipt the next mark waits for. From version 4 a mark then notes the last receipt that its funds have.
 	asked [len(protocol.Groups)]uint64
 	// staging says that the present block waits for the job that hands over the last draft. secret is that of its vote.
 	staging bool
@@ -33,9 +38,25 @@ type drafts struct {
 type mark struct {
 	height uint64
 	funds  link.Funds
+	mend   bool
 }
 
-func (d *drafts) awaitsMark() bool { return d.steps > 2*len(d.marks) }
+// count returns how many of the marks are not mends.
+func (d *drafts) count() (drafts int) {
+	for _, m := range d.marks {
+		if !m.mend {
+			drafts++
+		}
+	}
+	return drafts
+}
+
+func (d *drafts) awaitsMark() bool { return d.steps > 2*d.count() }
+
+// unconfirmed reports whether the last mark is that of a draft which five authorities have yet to say that they have.
+func (d *drafts) unconfirmed() bool {
+	return d.steps%2 == 1 && !d.awaitsMark() && !d.marks[len(d.marks)-1].mend
+}
 
 func (d *drafts) lastFunds() link.Funds {
 	if len(d.marks) == 0 {
@@ -52,27 +73,51 @@ func (s *state) mayDraft() bool {
 // A DraftStep is what the open cycle's drafts need next.
 type DraftStep struct {
 	Cycle uint64
-	// Marks is how many drafts the cycle has.
-	Marks int
+	// Marks is how many drafts and mends the cycle has, and Drafts how many of those are drafts.
+	Marks, Drafts int
 	// Vote is zero while the council would take none. If Reports is set it says that the last draft is fitted, and otherwise it calls for another.
 	Vote    protocol.Claim
 	Reports bool
 	// Earliest is the least number that a vote for a draft can still need.
 	Earliest uint64
+	// Mend and EarliestMend are the same for a mend. If Confirms is set, only that vote can save the last draft from being abandoned at the cut.
+	Mend         protocol.Claim
+	Confirms     bool
+	EarliestMend uint64
 }
 
 // NextDraftStep returns what the open cycle's drafts need next.
 func (c *Council) NextDraftStep() DraftStep {
 	d := &c.drafts
 	if !c.mayDraft() {
-		return DraftStep{Earliest: protocol.DraftNumber(c.closed+1, 0)}
+		return DraftStep{Earliest: protocol.DraftNumber(c.closed+1, 0), EarliestMend: protocol.MendNumber(c.closed+1, 0)}
 	}
-	step := DraftStep{Cycle: c.closed + 1, Marks: len(d.marks), Reports: d.steps%2 == 1, Earliest: protocol.DraftNumber(c.closed+1, d.steps)}
-	// Nothing may come between the balance check and the cut.
-	if !d.awaitsMark() && d.steps < 2*protocol.MaxDrafts && c.balanceChecked <= c.closed && !c.net.Halted {
+	step := DraftStep{
+		Cycle: c.closed + 1, Marks: len(d.marks), Drafts: d.count(), Reports: d.steps%2 == 1,
+		Earliest: protocol.DraftNumber(c.closed+1, d.steps), EarliestMend: protocol.MendNumber(c.closed+1, len(d.marks)),
+	}
+	if d.awaitsMark() || c.net.Halted {
+		return step
+	}
+	// No instruction may come between the balance check and the cut.
+	mayInstruct := c.balanceChecked <= c.closed
+	if d.steps < 2*protocol.MaxDrafts && mayInstruct {
 		step.Vote = c.governance.ClockVote(protocol.Draft, step.Earliest)
 	}
+	if c.rules.NetsPromptly() && step.Marks > 0 && step.Marks-step.Drafts < protocol.MaxMarks-protocol.MaxDrafts && !(step.Reports && mayInstruct) {
+		step.Mend = c.governance.ClockVote(protocol.Mend, step.EarliestMend)
+		step.Confirms = d.unconfirmed()
+	}
 	return step
+}
+
+// takeMendVote takes five authorities' vote for a mend.
+func (c *Council) takeMendVote(e machine.Entry) {
+	if d := &c.drafts; e.Claim != c.NextDraftStep().Mend || d.staging || d.mending {
+		e.Ignore()
+		return
+	}
+	c.drafts.mending = true
 }
 
 // takeDraftVote takes five authorities' vote for the next step.
@@ -98,15 +143,35 @@ func (c *Council) takeDraftVote(e machine.Entry) {
 	}
 }
 
-// advanceDrafts ends a block. It makes that the next mark, if both ledgers have now answered.
+// advanceDrafts ends a block. It makes that the next mark, if both ledgers have now answered, or if it has called for a mend.
 func (c *Council) advanceDrafts(height uint64) {
 	c.height = height
 	d := &c.drafts
 	open := c.mayDraft() && !c.net.Halted
 	d.staging = d.staging && open
 	unanswered := func(ledger protocol.Group) bool { return !c.Answered(ledger, d.asked[ledger]) }
-	if open && d.awaitsMark() && c.ledgers.KnowLastCommit() && !slices.ContainsFunc(protocol.Ledgers[:], unanswered) {
-		d.marks = append(slices.Clip(d.marks), mark{height: height, funds: c.ledgers.Forecast().Frozen(d.lastFunds())})
+	switch {
+	case !open:
+	case !d.awaitsMark() && d.mending:
+		c.addMark(mark{height: height, mend: true})
+	case d.awaitsMark() && c.ledgers.KnowLastCommit() && !slices.ContainsFunc(protocol.Ledgers[:], unanswered):
+		c.addMark(mark{height: height})
+	}
+	d.mending = false
+}
+
+// addMark gives a mark its funds. Millions of accounts take a while to compare, so a mend keeps the last mark's unless a receipt has come since.
+func (c *Council) addMark(m mark) {
+	d := &c.drafts
+	m.funds = d.lastFunds()
+	if !m.mend || slices.ContainsFunc(protocol.Ledgers[:], func(l protocol.Group) bool { return c.ledgers.Streams[l].Received != d.asked[l] }) {
+		m.funds = c.ledgers.Forecast().Frozen(m.funds)
+	}
+	d.marks = append(slices.Clip(d.marks), m)
+	if c.rules.NetsPromptly() {
+		for _, ledger := range protocol.Ledgers {
+			d.asked[ledger] = c.ledgers.Streams[ledger].Received
+		}
 	}
 }
 
@@ -116,12 +181,17 @@ type Marks struct {
 	// open says that more may come, after this height.
 	open   bool
 	height uint64
+	// abandons says that the cut has come before five authorities had the last mark's draft.
+	abandons bool
 }
 
 // Marks returns those of the oldest cycle without a commit.
 func (c *Council) Marks() Marks {
-	return Marks{list: c.drafts.marks, open: c.mayDraft(), height: c.height}
+	return Marks{list: c.drafts.marks, open: c.mayDraft(), height: c.height, abandons: c.rules.NetsPromptly() && !c.mayDraft() && c.drafts.unconfirmed()}
 }
+
+// Abandons reports whether a tally that is fitting the last mark's draft may have to stop.
+func (m Marks) Abandons() bool { return m.abandons }
 
 // Height returns that of the council's last block, or zero.
 func (m Marks) Height() uint64 { return m.height }
@@ -133,6 +203,8 @@ func (m Marks) Len() int { return len(m.list) }
 type Draft struct {
 	Legs    []protocol.Leg
 	Wanting []protocol.Account
+	// Mend says that it is only a mend, which has neither.
+	Mend bool
 }
 
 // stageDraft sends a draft ahead to the ledgers, and records how it differs from the last. It locks nothing, and
@@ -166,13 +238,14 @@ func (c *Council) ReadDraft(r *wire.Reader) (draft Draft) {
 func requestUnder(rules *cycleRules, funds link.Funds) netting.Request {
 	request := netting.Request{Rule: netting.ByObligation, Effort: effortOf(rules), Funds: netting.Funds(funds), Priced: rules.PricesContestedBooks(), Bounded: rules.BoundsNetting()}
 	request.Fairer = rules.NetsMoreFairly()
+	request.Prompt = rules.NetsPromptly()
 	if rules.Exclusion == protocol.ExcludeMember {
 		request.Rule = netting.ByMember
 	}
 	return request
 }
 
-// appendDrafts gives each mark's funds as their difference from the council's own, which is seldom much.
+// appendDrafts gives each mark's funds as their difference from the council's own, which is seldom much. From version 4, all but the first differ from the mark before.
 func (s *state) appendDrafts(b []byte) []byte {
 	if !s.net.KeepsDrafts() {
 		return b
@@ -181,8 +254,14 @@ func (s *state) appendDrafts(b []byte) []byte {
 	for _, ledger := range protocol.Ledgers {
 		b = wire.AppendUint(b, s.drafts.asked[ledger])
 	}
+	base := s.ledgers.Funds
 	return wire.AppendList(b, s.drafts.marks, func(m mark, b []byte) []byte {
-		return protocol.AppendLegs(wire.AppendUint(b, m.height), m.funds.Minus(s.ledgers.Funds))
+		b = protocol.AppendLegs(wire.AppendUint(b, m.height), m.funds.Minus(base))
+		if s.net.KeepsMends() {
+			b = wire.AppendBool(b, m.mend)
+			base = m.funds
+		}
+		return b
 	})
 }
 
@@ -195,16 +274,27 @@ func (s *state) readDrafts(r *wire.Reader) {
 	for _, ledger := range protocol.Ledgers {
 		d.asked[ledger] = r.Uint()
 	}
-	for range r.UpTo(uint64(d.steps+1) / 2) {
-		height := r.Uint()
+	base := s.ledgers.Funds
+	for range r.UpTo(protocol.MaxMarks) {
+		m := mark{height: r.Uint()}
 		difference := protocol.ReadLegs(r)
 		r.Require(!slices.ContainsFunc(difference, func(l protocol.Leg) bool { return !s.net.network().Holds(l.Account.Asset().Ledger(), l.Account) }))
+		m.mend = s.net.KeepsMends() && r.Bool()
+		r.Require(!m.mend || len(d.marks) > 0)
 		if r.Failed() {
 			return
 		}
-		funds := s.ledgers.Funds.Frozen(nil)
-		funds.Move(difference)
-		d.marks = append(d.marks, mark{height: height, funds: funds.Frozen(d.lastFunds())})
+		if len(difference) > 0 {
+			m.funds = base.Frozen(nil)
+			m.funds.Move(difference)
+		} else {
+			m.funds = base
+		}
+		m.funds = m.funds.Frozen(d.lastFunds())
+		d.marks = append(d.marks, m)
+		if s.net.KeepsMends() {
+			base = m.funds
+		}
 	}
-	r.Require(len(d.marks) >= d.steps/2)
+	r.Require(d.count() >= d.steps/2 && d.count() <= (d.steps+1)/2)
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 )
@@ -98,4 +100,72 @@ func TestATallyTakesNothingBeyondWhereAMarkMayYetFall(t *testing.T) {
 	tally.Add(0, w.Intake(1)[0]) // The shard is ahead of the council.
 	tally.Heed(w.Council.Marks())
 	story.Want(t, "the draft's first leg", tally.DraftDue()().Legs[0], protocol.Leg{Account: w.Account("ada", "CASH"), Amount: -10})
+}
+
+// draftedTally returns a tally that has been given all that is saved, and told of the marks.
+func draftedTally(w *story.World) *council.Tally {
+	tally := w.Council.NewTally()
+	tally.Heed(w.Council.Marks())
+	for shard, chunk := range w.Intake(tally.Cycle()) {
+		tally.Add(shard, chunk)
+		tally.Reached(shard, w.Council.Marks().Height())
+	}
+	return tally
+}
+
+func TestMendsFollowADraftUpToTheCut(t *testing.T) {
+	w := exchange(t)
+	w.DraftEveryBook()
+	marks := func(when string, want int) {
+		t.Helper()
+		w.VoteForMend()
+		story.Want(t, "the marks after a vote for a mend "+when, w.Council.Marks().Len(), want)
+	}
+	opened := w.Trade("cyd", "dee", "GILT", 5, 50)
+	funded := w.Trade("ada", "cyd", "BUND", 3, 30)
+	marks("before any draft", 0)
+	w.VoteForDraft(0)
+	marks("before the ledgers have answered", 0)
+	w.Run()
+	marks("before the draft is staged", 1)
+	w.VoteForDraft(1)
+	w.Run()
+	closed := w.Trade("dee", "cyd", "GILT", 5, 50)
+	marks("after that", 2)
+	w.Draft()
+	w.Deposit("cyd", "BUND", 3)
+	w.CheckBalances()
+	w.Run()
+	for mark := 4; mark < protocol.MaxMarks; mark++ {
+		marks("after the balance check", min(mark, 2+protocol.MaxMarks-protocol.MaxDrafts))
+	}
+	w.Settle()
+	story.Want(t, "the attempts", len(w.Council.Cycle(1).Attempts), 1)
+	for _, o := range []protocol.Obligation{funded, opened, closed} {
+		story.Want(t, fmt.Sprint("the trade of ", o.Quantity), w.Status(o).State, outcome.Settled)
+	}
+
+	w = exchange(t, func(g *protocol.Genesis) { g.Version = 3 })
+	w.Draft()
+	marks("in version 3", 1)
+}
+
+func TestACutStopsADraftThatFiveHaveNotFitted(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		w := exchange(t)
+		w.DraftEveryBook()
+		w.Trade("ada", "bob", "GILT", 1, 10)
+		w.VoteForDraft(0)
+		w.Run()
+		tally := draftedTally(w)
+		fit := tally.DraftDue()
+		w.CheckBalances()
+		w.Run()
+		if confirmed {
+			w.VoteForMend()
+		}
+		w.Council.Apply(w.Council.Marks().Height()+1, []machine.Entry{{Attestation: protocol.Attestation{Claim: w.Council.Governance().ClockVote(protocol.Cut, 1)}}})
+		tally.Heed(w.Council.Marks())
+		story.Want(t, "whether the draft went on", len(fit().Legs) > 0, confirmed)
+	}
 }

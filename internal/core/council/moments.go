@@ -37,6 +37,7 @@ func (n *latestConfig) TimesOutages() bool            { return n.network().Times
 func (n *latestConfig) SparesShrinkingBacklogs() bool { return n.network().SparesShrinkingBacklogs() }
 func (n *latestConfig) KeepsPace() bool               { return n.network().SparesLateCycles() }
 func (n *latestConfig) KeepsDrafts() bool             { return n.network().DraftsBooks() }
+func (n *latestConfig) KeepsMends() bool              { return n.network().NetsPromptly() }
 func (n *latestConfig) KeepsThrift() bool             { return n.network().BoundsNetting() }
 func (n *latestConfig) KeepsLots() bool               { return n.network().TakesTurns() }
 func (n *latestConfig) KeepsStagedLegs() bool         { return n.network().StagesLegs() }
@@ -53,6 +54,7 @@ func (r *cycleRules) GrantsAllowances() bool     { return r.network().GrantsAllo
 func (r *cycleRules) HoldsTheMarket() bool       { return r.network().HoldsTheMarket() }
 func (r *cycleRules) MeasuresOutages() bool      { return r.network().MeasuresOutages() }
 func (r *cycleRules) NetsMoreFairly() bool       { return r.network().NetsMoreFairly() }
+func (r *cycleRules) NetsPromptly() bool         { return r.network().NetsPromptly() }
 func (r *cycleRules) PricesContestedBooks() bool { return r.network().PricesContestedBooks() }
 func (r *cycleRules) RecordsChoices() bool       { return r.network().RecordsChoices() }
 func (r *cycleRules) RefitsAfterSweeps() bool    { return r.network().RefitsAfterSweeps() }

@@ -71,6 +71,7 @@ func (f *fitting) contest() (complete bool) {
 	for member, cash := range f.assets[protocol.Cash].accounts {
 		purchases[member] = cash.outflow.Capped()
 	}
+	f.heedStop()
 	fit := search.Open(obligations).Fit(search.Request{
 		Rule:      ByObligation,
 		Effort:    f.Effort,
@@ -84,6 +85,7 @@ func (f *fitting) contest() (complete bool) {
 		Rough:     true,
 		Bounded:   f.Bounded,
 		Thrifty:   f.Thrifty,
+		Stop:      f.stopper(),
 	})
 	f.gaveUp = fit.Unsearched
 	f.panics = fit.Panic

@@ -54,19 +54,57 @@ func (s *accountSet) addAll(e *entry) {
 // It keeps the funds, which must not change. More may be added afterwards.
 // The next draft, and a fit with [Request.FromDraft], begin from this one,
 // unless a party to those is beyond the given count of members. There are no legs if no draft could be made.
+//
+// In version 4 the first draft is a whole one, and so is any that follows a hurried repair. That may take long, and can be abandoned.
 func (t *Tally) Draft(struck []uint32, request Request, members int) Fit {
+	return t.redraft(struck, request, members, true)
+}
+
+// Mend repairs the draft, if there is one, and says nothing of the result. So its cost follows what has changed, and not the failures.
+func (t *Tally) Mend(struck []uint32, request Request, members int) {
+	t.replaced = nil
+	if t.draft != nil {
+		t.redraft(struck, request, members, false)
+	}
+}
+
+// A replacement is what a whole draft has taken the place of.
+type replacement struct{ draft *draft }
+
+// AbandonDraft takes back the last call of Draft, if that made a whole draft in version 4. The tally is then the same however far the call had come.
+func (t *Tally) AbandonDraft() {
+	if t.replaced != nil {
+		t.draft = t.replaced.draft
+		t.repaired = nil
+		t.replaced = nil
+	}
+}
+
+func (t *Tally) redraft(struck []uint32, request Request, members int, described bool) Fit {
+	t.replaced = nil
 	if t.small() || t.repaired != nil {
 		return Fit{}
 	}
 	t.catchUp()
 	t.strike(struck)
 	b := largeBook{Tally: t, size: t.length - len(struck)}
-	fit := unlessItPanics(func() Fit {
-		if t.draft == nil || !t.draft.repair(b, request) {
+	if described && request.Prompt && (t.draft == nil || t.draft.hurried) {
+		t.replaced = &replacement{draft: t.draft}
+		request.leisurely = true
+	}
+	fit := unlessItPanics(func() (fit Fit) {
+		request.heedStop()
+		switch {
+		case request.leisurely && t.draft != nil:
+			t.draft = newDraft(b, request) // The accounts keep the numbers by which the last draft knows them.
+		case t.draft == nil || !t.draft.repair(b, request):
 			t.renumber(members)
 			t.draft = newDraft(b, request)
 		}
-		fit := t.draft.describe()
+		request.heedStop()
+		if described || t.draft.gaveUp {
+			fit = t.draft.describe()
+		}
 		if !fit.Unsearched {
 			t.draft.listFailures()
 			t.draft.makeRoom()
@@ -257,6 +295,7 @@ func (r *waitingRoom) eachEntry(positions []uint32, visit func(*entry)) {
 	const blockLength, partLength = 1 << 16, 1 << 9
 	entries := make([]entry, min(len(positions), blockLength))
 	for block := range slices.Chunk(positions, blockLength) {
+		r.heedStop()
 		parallel.GuardedStretches(len(block), partLength, func(start, end int) {
 			for i := start; i < end; i++ {
 				r.load(block[i], &entries[i])

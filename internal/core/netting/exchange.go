@@ -107,6 +107,7 @@ func (r *waitingRoom) examineAll(queues []uint32, visit func(x *examiner, index 
 	parallel.GuardedEach(len(findings), func(part int) {
 		x := examiner{waitingRoom: r}
 		for _, index := range queues[part*length : min(len(queues), (part+1)*length)] {
+			r.heedStop()
 			visit(&x, index)
 		}
 		findings[part] = x.finding
@@ -445,6 +446,7 @@ func (x *examiner) pairUp(waiting []debit, k kinship, sameAmount bool) {
 	if len(waiting) == 0 {
 		return
 	}
+	x.heedStop()
 	x.listPlaces(waiting, k, sameAmount)
 	for i := len(waiting) - 1; i >= 0 && len(x.places) > 0; i-- {
 		w := &waiting[i]

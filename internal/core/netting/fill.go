@@ -41,6 +41,7 @@ func (r *waitingRoom) fill() {
 	var block [blockStripes]crowd
 	var fitting []uint32
 	for first := 0; first < r.out.stripes(); first += blockStripes {
+		r.heedStop()
 		crowds := block[:min(blockStripes, r.out.stripes()-first)]
 		parallel.GuardedEach(len(crowds), func(i int) { r.sortCrowd(&crowds[i], first+i, uint32(ranks[first+i])) })
 		r.enqueue(crowds)

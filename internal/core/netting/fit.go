@@ -28,6 +28,8 @@ type fitting struct {
 	searched bool
 	// finished says that it had the whole book, and has left nothing to put back or to exchange.
 	finished bool
+	// hurried says that a search was cut short for the sake of time, so that a whole draft may settle more.
+	hurried bool
 	// gaveUp and panics are the search's Unsearched and Panic.
 	gaveUp bool
 	panics string

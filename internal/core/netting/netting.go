@@ -22,6 +22,9 @@
 package netting
 
 import (
+	"slices"
+	"sync/atomic"
+
 	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
@@ -61,6 +64,12 @@ type Request struct {
 	FromDraft bool
 	// Thrifty is for the later attempts of a cycle that is [Book.Costly].
 	Thrifty bool
+	// Prompt chooses as version 4 does. All that a cut-off may have to wait for then has few steps (prompt.go).
+	Prompt bool
+	// Stop, unless it is nil, ends a whole draft early once it is set. The caller must then call [Tally.AbandonDraft].
+	Stop *atomic.Bool
+	// leisurely is set for a whole draft of version 4, for which no cut-off waits.
+	leisurely bool
 }
 
 // Funds lists, for each asset, what accounts can pay. Each list is sorted by account, and has no negative amount.
@@ -71,6 +80,11 @@ func (f Funds) in(asset protocol.Asset) []protocol.Leg {
 		return nil
 	}
 	return f[asset]
+}
+
+// SameList reports whether two funds have the same in an asset. The marks of a cycle share most of their lists, and those are not read.
+func SameList(a, b []protocol.Leg) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 
 // Of returns what one account can pay.

@@ -149,6 +149,7 @@ func (p *peeler) run() {
 }
 
 func (p *peeler) round() {
+	p.heedStop()
 	p.half(delivery)
 	p.half(payment)
 }

@@ -46,6 +46,7 @@ func (r *waitingRoom) honourClaims(tooLate bool) (honoured bool) {
 	p := claimPass{waitingRoom: r, used: map[uint32]int64{}, spare: claimSpare + int64(r.size)/4}
 	var claimant entry
 	for _, position := range r.listClaims() {
+		r.heedStop()
 		r.load(position, &claimant)
 		displaced := p.displacedBy(&claimant)
 		switch {

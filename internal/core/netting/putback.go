@@ -99,6 +99,7 @@ func (r *waitingRoom) eachOut(wanted func(*Obligation) bool, visit func(*entry))
 	var positions [blockStripes][]uint32
 	var entries [blockStripes][]entry
 	for first := 0; first < r.out.stripes(); first += blockStripes {
+		r.heedStop()
 		count := min(blockStripes, r.out.stripes()-first)
 		parallel.GuardedEach(count, func(i int) {
 			positions[i] = r.out.inStripe(positions[i][:0], first+i, r.aside)
@@ -220,6 +221,7 @@ func (r *waitingRoom) noteCredit(account uint32) {
 
 // try puts an obligation back, or has it wait if it has not spent its share.
 func (r *waitingRoom) try(e *entry, waits uint32) {
+	r.heedStop()
 	r.steps++
 	q, amount := r.admit(e)
 	if q == nil {

@@ -60,7 +60,7 @@ func (d *draft) touchRefunded(funds Funds) {
 		for id := d.sections[section]; id < d.sections[section+1]; id++ {
 			a := &d.assets[id]
 			now, before := funds.in(id), d.Funds.in(id)
-			if len(a.accounts) == 0 || slices.Equal(now, before) {
+			if len(a.accounts) == 0 || SameList(now, before) {
 				continue
 			}
 			changes, _ := protocol.SubtractLegs(now, before) // No funds are negative, so it is exact.

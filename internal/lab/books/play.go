@@ -73,7 +73,7 @@ const (
 func (s Stream) draft(tally *netting.Tally, funds netting.Funds, times *timetable.Timetable) (total, overrun time.Duration) {
 	added, left := 0, cycleLength
 	for made := 0; times != nil && made < protocol.MaxDrafts; made++ {
-		opens, closes := times.Window(made, cycleLength, balanceCheck)
+		opens, closes := times.Window(made, 0, cycleLength, balanceCheck)
 		if min(left, opens) <= closes {
 			break
 		}

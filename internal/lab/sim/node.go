@@ -227,6 +227,9 @@ func (n *node) readClock() {
 	if vote := n.council.NextDraftStep().Vote; n.Drafting && vote.Kind != 0 {
 		n.say(machine.Bulletin{Claim: vote}, n.peers()...)
 	}
+	if vote := n.council.NextDraftStep().Mend; n.Drafting && vote.Kind != 0 {
+		n.say(machine.Bulletin{Claim: vote}, n.peers()...)
+	}
 	// Balance checks are early for some cycles, late for others, and too late for the rest.
 	if balanceChecked := n.council.BalanceChecked(); balanceChecked <= due && (n.now+n.skew+millis(due%4)*cycleTime/6)/cycleTime > millis(due) {
 		n.say(machine.Bulletin{Claim: n.council.Governance().ClockVote(protocol.BalanceCheckDue, due+1)}, n.peers()...)

@@ -176,8 +176,8 @@ func (c *clock) spent(s protocol.Claim) bool {
 	switch s.Kind {
 	case protocol.BalanceCheckDue:
 		return expired || s.Number <= max(c.balanceChecked, c.closed)
-	case protocol.Draft:
-		return expired || c.drafter.spent(s.Number)
+	case protocol.Draft, protocol.Mend:
+		return expired || c.drafter.spent(s.Slot)
 	case protocol.Cut:
 		return expired || s.Number <= c.closed
 	case protocol.RetentionCutoff:
@@ -375,9 +375,7 @@ func (c *clock) readAt(net *protocol.Network, now time.Time, mayCut uint64) (say
 	if c.wantsRenewal(net, now) {
 		say = append(say, protocol.RenewalClaim(c.round+1))
 	}
-	if vote, due := c.drafter.vote(c.lead()); due {
-		say = append(say, vote)
-	}
+	say = append(say, c.drafter.votes(c.lead())...)
 	if c.openCount.Number > c.openCounted {
 		say = append(say, c.openCount)
 	}

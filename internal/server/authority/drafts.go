@@ -24,6 +24,9 @@ type drafter struct {
 	mu    sync.Mutex
 	step  council.DraftStep
 	times timetable.Timetable
+	// lead is what the clock last said of the balance check, and saidMend its last vote for a mend.
+	lead     time.Duration
+	saidMend protocol.Claim
 }
 
 // observe takes the council's next step.
@@ -36,38 +39,86 @@ func (d *drafter) observe(step council.DraftStep) {
 	d.step = step
 }
 
-// spent reports whether the step with this number is past.
-func (d *drafter) spent(number uint64) bool {
+// spent reports whether the step with this slot is past.
+func (d *drafter) spent(s protocol.Slot) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return number < d.step.Earliest
+	if s.Kind == protocol.Mend {
+		return s.Number < d.step.EarliestMend
+	}
+	return s.Number < d.step.Earliest
 }
 
-// vote returns the vote for the next step, if that is due. It is given how long before the cut-off the balance check comes.
-func (d *drafter) vote(lead time.Duration) (_ protocol.Claim, due bool) {
+// votes returns the votes that are due. It is given how long before the cut-off the balance check comes.
+func (d *drafter) votes(lead time.Duration) (due []protocol.Claim) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	step := d.step
-	if step.Vote.Kind == 0 {
-		return step.Vote, false
+	d.lead = lead
+	if d.step.Vote.Kind == 0 && d.step.Mend.Kind == 0 {
+		return nil
 	}
 	g := d.gatherer.current.Load()
-	if g == nil || g.cycle != step.Cycle {
-		return step.Vote, false
+	if g == nil || g.cycle != d.step.Cycle {
+		return nil
 	}
-	if step.Reports {
-		return step.Vote, int(g.drafted.Load()) >= step.Marks
+	if d.draftDue(g) {
+		due = append(due, d.step.Vote)
 	}
-	net := d.node.Net()
-	opens, closes := d.times.Window(step.Marks, time.Duration(net.CycleMS)*time.Millisecond, lead)
+	if d.mendDue(g) {
+		d.saidMend = d.step.Mend
+		due = append(due, d.step.Mend)
+	}
+	return due
+}
+
+func (d *drafter) left(cycle uint64) time.Duration {
+	return d.node.Net().Cutoff(cycle).Sub(d.node.Now())
+}
+
+// joins reports whether three others have voted, of whom one is honest. Hosts differ in speed, so one whose own time has passed still joins those.
+func (d *drafter) joins(vote protocol.Claim) bool {
+	return d.node.Attester.Heard(vote) > protocol.Council.Faults()
+}
+
+func (d *drafter) draftDue(g *gathering) bool {
+	step, net := d.step, d.node.Net()
+	fitted := int(g.drafted.Load()) >= step.Marks
+	switch {
+	case step.Vote.Kind == 0 || !fitted && net.NetsPromptly():
+		return false
+	case step.Reports:
+		return fitted
+	}
+	cycle := time.Duration(net.CycleMS) * time.Millisecond
+	opens, closes := d.times.Window(step.Drafts, int(g.unfitted.Load()), cycle, d.lead)
 	if d.node.DraftsEveryBook {
-		opens = time.Duration(net.CycleMS) * time.Millisecond * 3 / 4
+		opens = cycle * 3 / 4
 		closes = 0
 	}
-	left := net.Cutoff(step.Cycle).Sub(d.node.Now())
-	// Hosts differ in speed, so one whose own time has passed still joins three others, of whom one is honest.
-	inTime := left > closes || d.node.Attester.Heard(step.Vote) > protocol.Council.Faults()
-	return step.Vote, g.large.Load() && left <= opens && inTime
+	left := d.left(step.Cycle)
+	return g.large.Load() && left <= opens && (left > closes || d.joins(step.Vote))
+}
+
+func (d *drafter) mendDue(g *gathering) bool {
+	step, unfitted := d.step, int(g.unfitted.Load())
+	switch {
+	case step.Mend.Kind == 0 || int(g.drafted.Load()) < step.Marks:
+		return false
+	case step.Confirms || d.joins(step.Mend):
+		return true
+	case d.node.DraftsEveryBook:
+		return unfitted > 0
+	}
+	return d.times.MendDue(unfitted, d.left(step.Cycle), d.lead)
+}
+
+// nudgeForMend wakes the clock for a mend that has just become due, since the clock's own beat is too slow for the last second.
+func (d *drafter) nudgeForMend(g *gathering) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if g.cycle == d.step.Cycle && d.saidMend != d.step.Mend && d.mendDue(g) {
+		d.nudge()
+	}
 }
 
 // serve keeps one tally told of the council's marks, and fits the draft at each.
@@ -83,14 +134,20 @@ func (d *drafter) serve(ctx context.Context, g *gathering) {
 		var fit func() council.Draft
 		g.change(func(t *council.Tally) { fit = t.DraftDue() })
 		if fit == nil {
+			d.nudgeForMend(g)
 			continue
 		}
-		began, left := time.Now(), d.node.Net().Cutoff(g.cycle).Sub(d.node.Now())
+		began, left := time.Now(), d.left(g.cycle)
 		draft := fit()
 		took, earlier := time.Since(began), int(g.drafted.Load())
-		d.node.Log.Info("fitted a draft", "cycle", g.cycle, "draft", earlier+1, "legs", len(draft.Legs), "before_cutoff", left, "took", took)
 		d.mu.Lock()
-		d.times.Note(earlier, left, took)
+		if draft.Mend {
+			d.node.Log.Debug("mended a draft", "cycle", g.cycle, "mark", earlier+1, "before_cutoff", left, "took", took)
+			d.times.NoteMend(left)
+		} else {
+			d.node.Log.Info("fitted a draft", "cycle", g.cycle, "draft", earlier+1, "legs", len(draft.Legs), "before_cutoff", left, "took", took)
+			d.times.Note(earlier, left, took)
+		}
 		d.mu.Unlock()
 		g.change(func(t *council.Tally) { t.PassMark(draft) })
 		d.nudge()

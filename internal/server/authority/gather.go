@@ -46,9 +46,10 @@ type gathering struct {
 	// unmarked ends when there is a new mark, so that the collectors stop waiting for whole chunks.
 	unmarked atomic.Pointer[spell]
 	// These are copies of what the tally says, for the clock, which must not wait for it.
-	large   atomic.Bool
-	drafted atomic.Int32
-	stakes  atomic.Pointer[council.Stakes]
+	large    atomic.Bool
+	drafted  atomic.Int32
+	unfitted atomic.Int64
+	stakes   atomic.Pointer[council.Stakes]
 	// wanted is the height up to which the clock needs the stakes, and informed says that the tally has once come so far.
 	wanted   atomic.Uint64
 	informed atomic.Bool
@@ -117,6 +118,9 @@ func (g *gatherer) follow(c *council.Council) *gathering {
 		marks := c.Marks()
 		if previous.marks.Swap(&marks).Len() != marks.Len() {
 			previous.unmarked.Swap(newSpell()).end()
+		}
+		if marks.Abandons() {
+			go previous.change(func(*council.Tally) {}) // The drafter is busy, and the collectors may be waiting for it.
 		}
 		signal(previous.stirred)
 		return previous
@@ -240,6 +244,7 @@ func (g *gathering) change(give func(*council.Tally)) {
 	g.tally.Heed(*g.marks.Load())
 	drafted, _ := g.tally.LastDraft()
 	g.drafted.Store(int32(drafted))
+	g.unfitted.Store(int64(g.tally.Unfitted()))
 	g.large.Store(g.tally.WorthDrafting())
 	g.stakes.Store(new(g.tally.Stakes()))
 	if wanted := g.wanted.Load(); wanted > 0 && g.tally.HasAllUpTo(wanted) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
@@ -31,7 +32,7 @@ func (f Funds) Frozen(earlier Funds) Funds {
 // Minus returns the sorted legs that [Funds.Move] must add to other funds to make these.
 func (f Funds) Minus(other Funds) (legs []protocol.Leg) {
 	for asset := range max(len(f), len(other)) {
-		if !slices.Equal(f.in(asset), other.in(asset)) {
+		if !netting.SameList(f.in(asset), other.in(asset)) {
 			difference, _ := protocol.SubtractLegs(f.in(asset), other.in(asset)) // No funds are negative, so it is exact.
 			legs = append(legs, difference...)
 		}

@@ -2,6 +2,7 @@ package search
 
 import (
 	"math/bits"
+	"sync/atomic"
 
 	"korvane.example/korvane/protocol"
 )
@@ -85,10 +86,15 @@ type meter struct {
 	weighed int64
 	// looks counts all other work, in fractions of a step.
 	looks int64
+	// stop is [Request.Stop] in a solver's meter.
+	stop *atomic.Bool
 }
 
-// steps returns all the work so far.
-func (m *meter) steps() int64 { return m.weighed + m.looks/looksPerStep }
+// steps returns all the work so far. Every long loop asks, so this is also where a search that has been abandoned ends.
+func (m *meter) steps() int64 {
+	heed(m.stop)
+	return m.weighed + m.looks/looksPerStep
+}
 
 // look counts a pass over so many entries or accounts.
 func (m *meter) look(count int) { m.looks += int64(count) }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"korvane.example/korvane/protocol"
 )
@@ -75,6 +76,8 @@ type Request struct {
 	Crowded bool
 	// Others counts the cycle's obligations that are not in the book. The quick search gets time for those too, before the priced one takes over.
 	Others int
+	// Stop, unless it is nil, has the search give itself up once it is set, as it does after a panic.
+	Stop *atomic.Bool
 }
 
 // A Fit is the part of a book that members' funds can settle.
@@ -137,7 +140,7 @@ func (b *Book) Fit(request Request) Fit {
 	if rule != ByObligation && rule != ByMember {
 		panic(fmt.Sprintf("netting: unknown rule %d", rule))
 	}
-	d := &draft{Book: b, balance: slices.Clone(b.net)}
+	d := &draft{Book: b, balance: slices.Clone(b.net), abandoned: request.Stop}
 	held := make([]Sum, len(b.accounts))
 	d.held = held
 	var short []int32
@@ -191,11 +194,12 @@ func (b *Book) Fit(request Request) Fit {
 // A draft is a choice of obligations to keep, which may leave accounts short.
 type draft struct {
 	*Book
-	balance []Sum  // by account: funds, plus the net of what is kept
-	held    []Sum  // by account: funds
-	out     []bool // by entry: whether it is left out
-	wanting []bool // by account: whether it belongs in Fit.Wanting
-	alone   bool   // whether the search keeps to one goroutine
+	balance   []Sum        // by account: funds, plus the net of what is kept
+	held      []Sum        // by account: funds
+	out       []bool       // by entry: whether it is left out
+	wanting   []bool       // by account: whether it belongs in Fit.Wanting
+	alone     bool         // whether the search keeps to one goroutine
+	abandoned *atomic.Bool // [Request.Stop]
 }
 
 func (d *draft) clone() *draft {

@@ -113,7 +113,7 @@ type standing struct {
 }
 
 func newSolver(d *draft) *solver {
-	s := &solver{draft: d, standings: make([]standing, len(d.accounts))}
+	s := &solver{meter: meter{stop: d.abandoned}, draft: d, standings: make([]standing, len(d.accounts))}
 	s.queued = make([]bool, len(d.accounts))
 	s.flips = make([]uint8, len(d.entries))
 	s.spent = make([]bool, d.members)

@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/parallel"
 )
@@ -15,6 +16,9 @@ import (
 func (d *draft) search(short []int32, request Request) Fit {
 	var panics string
 	for _, alone := range []bool{false, true} {
+		if d.abandoned != nil && d.abandoned.Load() {
+			break
+		}
 		trial := d.clone()
 		trial.alone = alone
 		var fit Fit
@@ -29,8 +33,16 @@ func (d *draft) search(short []int32, request Request) Fit {
 	return Fit{Unsearched: true, Panic: panics}
 }
 
+// heed unwinds the stack of a search whose caller no longer wants it.
+func heed(stop *atomic.Bool) {
+	if stop != nil && stop.Load() {
+		panic("netting: the search is abandoned")
+	}
+}
+
 // each is parallel.GuardedEach, unless the search is on one goroutine.
 func (d *draft) each(n int, work func(i int)) {
+	heed(d.abandoned)
 	if d.alone {
 		for i := range n {
 			work(i)

@@ -10,7 +10,11 @@ import (
 const (
 	// The first draft comes usualLead before the cut-off, or a part in usualPart of the cycle if that is less. A slow one comes earlier, up to half the cycle.
 	usualLead, usualPart = 10 * time.Second, 6
-	// Each further one comes when a part in shrinkage of the time is left.
+	// So does that of a large book, which may take slowestRow for each obligation if it proves contested.
+	slowestRow = 2500 * time.Nanosecond
+	// A mend comes when a part in mendPart of the time has gone since the last mark, and leastMended obligations have come.
+	mendPart, leastMended = 3, 1 << 13
+	// Each further draft comes when a part in shrinkage of the time is left.
 	shrinkage = 4
 	// remembered is how many cycles' first drafts are gone by.
 	remembered = 4
@@ -21,11 +25,14 @@ type Timetable struct {
 	firsts []time.Duration
 	// left is how long before its cut-off the last draft began, and expected is how long the next repair should take.
 	left, expected time.Duration
+	// marked is how long before its cut-off the last draft or mend began.
+	marked time.Duration
 }
 
 // Note takes the timing of a draft that began with so much time left, and came after so many others of its cycle.
 func (t *Timetable) Note(earlier int, left, took time.Duration) {
 	t.left = left
+	t.marked = left
 	t.expected = took
 	if earlier == 0 {
 		t.firsts = append(t.firsts[max(0, len(t.firsts)+1-remembered):], took)
@@ -33,13 +40,22 @@ func (t *Timetable) Note(earlier int, left, took time.Duration) {
 	}
 }
 
+// NoteMend takes the time that was left when a mend began.
+func (t *Timetable) NoteMend(left time.Duration) { t.marked = left }
+
+// MendDue reports whether to call for a mend, with so many obligations since the last mark and so much time left.
+// Mends come ever closer together, so a rush of any size leaves little for the cut-off, and a steady market pays for only a dozen.
+func (t *Timetable) MendDue(unfitted int, left, balanceCheck time.Duration) bool {
+	return unfitted >= leastMended && left <= t.marked-t.marked/mendPart && left > balanceCheck/2
+}
+
 // Window returns how long before the cut-off it becomes time to call for a draft, and how long before it is too late.
-// It is given how many the cycle has, its length, and how long before the cut-off the balance check comes.
+// It is given how many the cycle has, how many obligations they lack, its length, and how long before the cut-off the balance check comes.
 // The window is empty if no further draft is worth while.
-func (t *Timetable) Window(drafts int, cycle, balanceCheck time.Duration) (opens, closes time.Duration) {
+func (t *Timetable) Window(drafts, unfitted int, cycle, balanceCheck time.Duration) (opens, closes time.Duration) {
 	if drafts == 0 {
 		slowest := slices.Max(append([]time.Duration{0}, t.firsts...))
-		return min(max(min(usualLead, cycle/usualPart), 3*slowest, 4*balanceCheck), cycle/2), 2 * balanceCheck
+		return min(max(min(usualLead, cycle/usualPart), 3*slowest, time.Duration(unfitted)*slowestRow, 4*balanceCheck), cycle/2), 2 * balanceCheck
 	}
 	closes = 2*balanceCheck + t.expected
 	opens = min(max(t.left/shrinkage, closes+balanceCheck+t.expected/2), t.left*2/3)

@@ -10,7 +10,7 @@ import (
 func play(table *Timetable, cycle, first, repair time.Duration) (began []time.Duration, left time.Duration) {
 	left = cycle
 	for took := first; ; took = repair {
-		opens, closes := table.Window(len(began), cycle, min(150*time.Millisecond, cycle/10))
+		opens, closes := table.Window(len(began), 0, cycle, min(150*time.Millisecond, cycle/10))
 		if min(left, opens) <= closes {
 			return began, left
 		}
@@ -39,5 +39,30 @@ func TestSlowDraftsBeginEarlierInTheNextCycle(t *testing.T) {
 func TestAShortCycleHasADraft(t *testing.T) {
 	if began, _ := play(new(Timetable), time.Second, 0, 0); len(began) == 0 || began[0] > time.Second/2 {
 		t.Errorf("the drafts begin at %v", began)
+	}
+}
+
+func TestALargeBookIsDraftedEarlyThoughNoDraftHasBeenSlow(t *testing.T) {
+	if opens, _ := new(Timetable).Window(0, 24e6, 5*time.Minute, 150*time.Millisecond); opens != time.Minute {
+		t.Errorf("the first draft begins %v before the cut-off", opens)
+	}
+}
+
+func TestMendsLeaveLittleOfARushForTheCutoff(t *testing.T) {
+	const lead, perRow = 150 * time.Millisecond, 400 * time.Nanosecond
+	var table Timetable
+	table.Note(0, time.Minute, time.Second)
+	mends, unfitted := 0, 0
+	for left, busy := time.Minute, time.Duration(0); left > 0; left -= time.Millisecond {
+		if unfitted += 70; left < 10*time.Second {
+			unfitted += 1000
+		}
+		if busy -= time.Millisecond; busy < 0 && table.MendDue(unfitted, left, lead) {
+			table.NoteMend(left)
+			mends, unfitted, busy = mends+1, 0, time.Duration(unfitted)*perRow
+		}
+	}
+	if mends > 20 || unfitted > 130_000 {
+		t.Errorf("%d mends leave %d obligations", mends, unfitted)
 	}
 }

@@ -17,9 +17,15 @@ func (w *World) VoteForDraft(step int) {
 // Draft has one more draft of the open cycle fitted, and staged at the ledgers.
 func (w *World) Draft() {
 	w.t.Helper()
-	made := w.Council.Marks().Len()
+	made := w.Council.NextDraftStep().Drafts
 	for step := range 2 {
 		w.VoteForDraft(2*made + step)
 		w.Run()
 	}
+}
+
+// VoteForMend has five authorities vote for a mend of the open cycle's draft.
+func (w *World) VoteForMend() {
+	w.t.Helper()
+	w.Block(protocol.Council, w.ClockVote(protocol.Mend, protocol.MendNumber(w.Council.Closed()+1, w.Council.Marks().Len())))
 }
