@@ -78,7 +78,8 @@ func (r *waitingRoom) sortCrowd(c *crowd, stripe int, next uint32) {
 	var terms [overlap]Obligation
 	var sellers [overlap]uint32
 	for positions := range slices.Chunk(c.positions, overlap) {
-		r.readSellers(positions, &terms, &sellers)
+		clear(sellers[:])
+		r.readSellers(positions, &terms, sellers[:len(positions)])
 		for i, position := range positions {
 			n := newcomer{amount: terms[i].Quantity, account: sellers[i], arrival: next}
 			r.arrivals[next].position = position

@@ -16,9 +16,11 @@ type report struct {
 	// blamed has, by side, the obligations that were out because that side's account could not cover them.
 	blamed [2]bitmap
 	// moved has the accounts whose levels may have changed since.
-	moved  bitmap
-	moves  list[protocol.Leg]
-	wanted list[protocol.Account]
+	moved bitmap
+	// sellers is by stripe.
+	sellers []sellerNumbers
+	moves   list[protocol.Leg]
+	wanted  list[protocol.Account]
 }
 
 // describe returns the draft as a fit.
@@ -48,7 +50,8 @@ func (d *draft) blameAgain() (shortfalls []Shortfall, lost Sum) {
 			blamed[w] &= d.out[w] &^ d.struck[w]
 		}
 	}
-	return d.listShortfalls(func(position uint32, o *Obligation, seller uint32) protocol.Leg {
+	d.sellers = extended(d.sellers, d.out.stripes())
+	return d.listShortfalls(d.sellers, func(position uint32, o *Obligation, seller uint32) protocol.Leg {
 		numbers := [2]uint32{payment: uint32(o.Buyer), delivery: seller}
 		for side, number := range numbers {
 			if d.blamed[side].has(position) && !d.moved.has(number) {
