@@ -157,6 +157,12 @@ func (n *Network) TimesOutages() bool { return n.ProtocolVersion() >= 4 }
 // SparesShrinkingBacklogs reports whether a network that is catching up never counts as too slow for its schedule.
 func (n *Network) SparesShrinkingBacklogs() bool { return n.ProtocolVersion() >= 4 }
 
+// ListsFailuresOnce reports whether a proposal's tree of outcomes leaves out an obligation that an earlier cycle left open, until it ends.
+func (n *Network) ListsFailuresOnce() bool { return n.ProtocolVersion() >= 4 }
+
+// RecordsBriefChoices reports whether the council's audit log says only which side each exclusion blames, and leaves the amount for an audit to work out.
+func (n *Network) RecordsBriefChoices() bool { return n.ProtocolVersion() >= 4 }
+
 // TakesKinds reports whether a trade may be a free delivery or a payment alone.
 func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }
 

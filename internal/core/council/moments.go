@@ -52,10 +52,12 @@ func (r *cycleRules) DraftsBooks() bool          { return r.network().DraftsBook
 func (r *cycleRules) FreesSettledPlaces() bool   { return r.network().FreesSettledPlaces() }
 func (r *cycleRules) GrantsAllowances() bool     { return r.network().GrantsAllowances() }
 func (r *cycleRules) HoldsTheMarket() bool       { return r.network().HoldsTheMarket() }
+func (r *cycleRules) ListsFailuresOnce() bool    { return r.network().ListsFailuresOnce() }
 func (r *cycleRules) MeasuresOutages() bool      { return r.network().MeasuresOutages() }
 func (r *cycleRules) NetsMoreFairly() bool       { return r.network().NetsMoreFairly() }
 func (r *cycleRules) NetsPromptly() bool         { return r.network().NetsPromptly() }
 func (r *cycleRules) PricesContestedBooks() bool { return r.network().PricesContestedBooks() }
+func (r *cycleRules) RecordsBriefChoices() bool  { return r.network().RecordsBriefChoices() }
 func (r *cycleRules) RecordsChoices() bool       { return r.network().RecordsChoices() }
 func (r *cycleRules) RefitsAfterSweeps() bool    { return r.network().RefitsAfterSweeps() }
 func (r *cycleRules) SparesLateCycles() bool     { return r.network().SparesLateCycles() }

@@ -41,7 +41,7 @@ func (r *recordedChoice) Choose(book netting.Book, request netting.Request) nett
 		panic(blocked{error: fmt.Errorf("an attempt's exclusions break the rules: %w", err)})
 	}
 	r.passesOver = r.passesOver || c.passesOver
-	return fit
+	return fit.Fit
 }
 
 func hasExcuse(fit *netting.Fit) bool { return len(fit.Spenders) > 0 || fit.Mended }
@@ -57,7 +57,7 @@ func (c *councilAudit) maySearch() bool {
 		return false
 	}
 	fit, err := wire.Parse(c.recorded.encoded, council.ReadChoice)
-	return err == nil && hasExcuse(&fit)
+	return err == nil && hasExcuse(&fit.Fit)
 }
 
 // checkExcuses takes an excuse only if the search gives that very choice.
@@ -85,6 +85,8 @@ func (c *councilAudit) recordedDraft() council.Draft {
 // A choice is a fit under examination.
 type choice struct {
 	*netting.Fit
+	// blames stand for the accounts and amounts of a brief choice.
+	blames  []council.Blame
 	book    netting.Book
 	request netting.Request
 	// excluded has the obligation of each of the fit's shortfalls.
@@ -95,8 +97,8 @@ type choice struct {
 	passesOver bool
 }
 
-func newChoice(book netting.Book, request netting.Request, fit *netting.Fit) *choice {
-	return &choice{Fit: fit, book: book, request: request, net: netSums{}}
+func newChoice(book netting.Book, request netting.Request, fit *council.RecordedFit) *choice {
+	return &choice{Fit: &fit.Fit, blames: fit.Blames, book: book, request: request, net: netSums{}}
 }
 
 type netSums map[protocol.Account]netting.Sum
@@ -148,7 +150,7 @@ func (c *choice) check() error {
 	for i := range c.excluded {
 		c.net.add(&c.excluded[i].Obligation, -1)
 	}
-	if err := cmp.Or(c.addUp(), c.checkFigures(), c.checkShortfalls()); err != nil {
+	if err := cmp.Or(c.addUp(), c.spellOut(), c.checkFigures(), c.checkShortfalls()); err != nil {
 		return err
 	}
 	return c.checkFairness()
@@ -187,6 +189,25 @@ func (c *choice) addUp() error {
 	c.Lost = netting.Sum{}
 	for i := range c.excluded {
 		c.Lost = c.Lost.Plus(c.excluded[i].Cash)
+	}
+	return nil
+}
+
+// spellOut gives each exclusion of a brief choice the account and the amount that follow from its blame.
+func (c *choice) spellOut() error {
+	for i, blame := range c.blames {
+		short, transfers := &c.Excluded[i], transfersOf(&c.excluded[i].Obligation)
+		t := transfers[delivery]
+		if blame.Party == protocol.BuyerParty {
+			t = transfers[payment]
+		}
+		if lack := t.amount - c.level(t.from); blame.Party != 0 && lack > 0 {
+			short.Account = t.from
+			short.ShortfallAmount = lack
+		}
+		if council.BlameOf(short) != blame {
+			return fmt.Errorf("position %d is given a shortfall that neither party had", short.Index)
+		}
 	}
 	return nil
 }

@@ -82,12 +82,18 @@ func mustPass(t *testing.T, name any, book netting.Book, request netting.Request
 	if fit.Panic != "" || fit.Mended {
 		t.Fatalf("book %v: netting worked around a bug: %s", name, fit.Panic)
 	}
-	recorded, err := wire.Parse(council.AppendChoice(nil, &fit), council.ReadChoice)
-	if err == nil {
-		err = newChoice(book, request, &recorded).check()
+	forms := [][]byte{council.AppendChoice(nil, &fit)}
+	if request.Rule == netting.ByObligation {
+		forms = append(forms, council.AppendBriefChoice(nil, &fit))
 	}
-	if err != nil || !slices.Equal(recorded.Legs, fit.Legs) || recorded.Lost != fit.Lost || !slices.Equal(recorded.Excluded, fit.Excluded) {
-		t.Fatalf("book %v: %v\nnetting: %+v\naudit: %+v", name, err, fit, recorded)
+	for _, form := range forms {
+		recorded, err := wire.Parse(form, council.ReadChoice)
+		if err == nil {
+			err = newChoice(book, request, &recorded).check()
+		}
+		if err != nil || !slices.Equal(recorded.Legs, fit.Legs) || recorded.Lost != fit.Lost || !slices.Equal(recorded.Excluded, fit.Excluded) {
+			t.Fatalf("book %v: %v\nnetting: %+v\naudit: %+v", name, err, fit, recorded)
+		}
 	}
 }
 
