@@ -125,6 +125,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [109 Where the time goes](109-where-the-time-goes.md) | Measure each phase on 15 hosts before choosing what to speed up | Guess from one host | 30 million are final in 1.4 s, 29 s with a new issue, and 307 s after a false outage. | 889bd1e9 |
 | [109a The close of a record day](109a-the-close-of-a-record-day.md) | An earlier run on 15 hosts, with faults | An earlier draft and a wider window | Finality was 2.3 to 24 s. | 0579c5ac |
 | [110 The ground of version 4](110-the-ground-of-version-4.md) | Pin old netting by digests, list excuses in the audit, and probe for outdated peers | Keep each search for ever; a mark in the handshake | The digests run 94% of netting. | 889bd1e9 |
+| [113 Failures off the path](113-failures-off-the-path.md) | List an open trade in the tree only in its first cycle and its last, and record only the side that each exclusion blames | A bitmap, and a tree that is attested after the commit | Proofs keep their format. | |
 
 ## Bugs
 

@@ -49,6 +49,7 @@ func (p Position) Page() Position {
 
 // An Exception is an obligation that a cycle carried, rejected, or settled after an earlier cycle had carried it.
 // Every other obligation settles in its first cycle, and so costs no hashing after the cut-off.
+// From version 4, one that is carried once more is not listed again.
 //
 // Members see exceptions in proofs, and could guess them from hashes. So an exception
 // must never hold a member, an asset or an amount.

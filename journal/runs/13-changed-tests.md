@@ -463,3 +463,6 @@ That reader then corrected the judge for such a switch, after [a run that failed
 That reader then corrected the judge for such a switch, after [a run that failed](twelfth-hunt-promises.md#finds). It also had the driver of a disaster ask every node of a group for the handover, with the same limits. Those two changes have had no second reader.
 
 Two tests were changed after they failed in [the second full run](first-full-run-of-version-4.md#the-second-run): `TestLimitsAreCountedAlikeAfterARestartAndARebuild` and `wantNoLinkWithItsGroup`. A model that wrote neither read the first attempt, and both now follow its advice.
+
+From version 4 a proposal's tree lists an open obligation only in its first cycle and its last ([113](../113-failures-off-the-path.md)). Seed 709900149 of the simulation failed on the old rule.
+The judge's "a commit says whether anything was left out" now asks for exactly that in version 4, with no doubtful case, and is unchanged for earlier versions. The audit's planted early last day moved with its line. Neither has had a second reader.

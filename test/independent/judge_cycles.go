@@ -219,7 +219,11 @@ func (j *judge) netting() {
 		for _, t := range due[number] {
 			o := t.saved
 			untried := t.final.Cycle == uint64(number) && (struck(t.final) || t.final.Refusal.GetReason() == "HELD")
-			if t.first < t.final.Cycle || t.final.State != pb.Status_STATE_SETTLED {
+			switch {
+			case t.first == t.final.Cycle && t.final.State == pb.Status_STATE_SETTLED:
+			case j.net.protocolVersion(uint64(number)) >= 4: // The tree lists it only in its first cycle and its last.
+				exceptional = exceptional || t.first == uint64(number) || t.final.Cycle == uint64(number)
+			default:
 				exceptional = exceptional || j.changes(t, uint64(number))
 				perhapsExceptional = perhapsExceptional || !j.waits(t, uint64(number))
 			}

@@ -183,10 +183,11 @@ func (d *due) whyStruck(position uint32) protocol.Reason {
 
 // expired reports whether an obligation that is left out now has been carried for long enough.
 func (d *due) expired(n *note, savedFor uint64, carry carrying) bool {
-	if n.dated() {
-		return n.last < d.nextDay
-	}
-	return d.cycle-savedFor >= carry.cycles+uint64(n.spared)
+	return d.expiry(carry).reached(n, savedFor)
+}
+
+func (d *due) expiry(carry carrying) expiry {
+	return expiry{cycle: d.cycle, carryCycles: carry.cycles, nextDay: d.nextDay}
 }
 
 // pressing returns how many carried obligations would have at most one more try, if none were dated or spared.
@@ -256,13 +257,41 @@ func (d *due) ruleOnStruck(r *ruling, carry carrying) {
 	}
 }
 
-// rulings visits, in the order of their Refs, the outcomes that a commit would give to a strand's obligations that are
-// struck, left out, settled late or withdrawn. The visitor may change a ruling, but not keep it.
-func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.Shortfall, carry carrying, visit func(*ruling)) {
+// ruleOn sets a ruling on the obligation at a position. It takes its shortfall, or nil if netting did not leave it out.
+func (d *due) ruleOn(o *ruling, ref intake.Ref, position int, struck bool, short *netting.Shortfall, carry carrying) {
+	o.Ref = ref
+	o.Status = outcome.Status{State: outcome.Settled, Cycle: d.cycle}
+	o.note = d.noteAt(position)
+	carry.apply(&o.note, position)
+	o.position = position
+	switch {
+	case struck:
+		d.ruleOnStruck(o, carry)
+	case short != nil:
+		o.State = outcome.Carried
+		o.ShortfallAmount = protocol.Leg{Account: short.Account, Amount: short.ShortfallAmount}
+		if d.expired(&o.note, ref.Cycle, carry) {
+			o.State = outcome.Rejected
+			o.Reason = rejection(o.ShortfallAmount)
+		}
+	}
+	if o.State == outcome.Carried && d.room.Borrows(position) {
+		o.Reason = protocol.OverMandate
+		o.HeldBy = 0
+	}
+	o.note.wasQueued = o.note.wasQueued || d.queues().MayHavePassedQueue(position)
+	o.remember()
+	if o.note.queued {
+		d.noteWait(o)
+	}
+}
+
+// withdrawals returns a function that visits the next rulings on the obligations that a strand ends in their lots, up to an index.
+func (d *due) withdrawals(records machine.Records, s *strand, carry carrying, visit func(*ruling)) (before func(index uint32)) {
 	var o ruling
 	withdrawn := s.withdrawn.Open(records)
 	swept, expiring := carry.swept.of(s.withdrawn.Last), 0
-	withdrawBefore := func(index uint32) {
+	return func(index uint32) {
 		for reason := withdrawn.Next(index); reason != protocol.OK; reason = withdrawn.Next(index) {
 			o = ruling{Outcome: outcome.Outcome{Ref: withdrawn.Last, Status: outcome.Status{State: outcome.Rejected, Cycle: d.cycle, Reason: reason}}, position: inLot, shortfall: notShort}
 			if o.Reason == protocol.LastDayOver {
@@ -274,6 +303,13 @@ func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.S
 			visit(&o)
 		}
 	}
+}
+
+// rulings visits, in the order of their Refs, the outcomes that a commit would give to a strand's obligations that are
+// struck, left out, settled late or withdrawn. The visitor may change a ruling, but not keep it.
+func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.Shortfall, carry carrying, visit func(*ruling)) {
+	var o ruling
+	withdrawBefore := d.withdrawals(records, s, carry, visit)
 	short, struck := 0, 0
 	for _, r := range s.runs {
 		start, end := int(r.position), int(r.position+r.length)
@@ -294,42 +330,29 @@ func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.S
 			if position == end {
 				break
 			}
-			index := r.index + uint32(position) - r.position
-			withdrawBefore(index)
-			o.Ref = intake.Ref{Cycle: s.cycle, Shard: s.shard, Index: index}
-			o.Status = outcome.Status{State: outcome.Settled, Cycle: d.cycle}
-			o.note = d.noteAt(position)
-			carry.apply(&o.note, position)
-			o.position = position
+			ref := s.refAt(r, position)
+			withdrawBefore(ref.Index)
 			o.shortfall = notShort
+			var shortfall *netting.Shortfall
 			switch position {
 			case nextStruck:
-				d.ruleOnStruck(&o, carry)
 				struck++
 			case nextShort:
-				o.State = outcome.Carried
-				o.ShortfallAmount = protocol.Leg{Account: shortfalls[short].Account, Amount: shortfalls[short].ShortfallAmount}
-				if d.expired(&o.note, s.cycle, carry) {
-					o.State = outcome.Rejected
-					o.Reason = rejection(o.ShortfallAmount)
-				}
+				shortfall = &shortfalls[short]
 				o.shortfall = short
 				short++
 			}
-			if o.State == outcome.Carried && d.room.Borrows(position) {
-				o.Reason = protocol.OverMandate
-				o.HeldBy = 0
-			}
-			o.note.wasQueued = o.note.wasQueued || d.queues().MayHavePassedQueue(position)
-			o.remember()
-			if o.note.queued {
-				d.noteWait(&o)
-			}
+			d.ruleOn(&o, ref, position, position == nextStruck, shortfall, carry)
 			visit(&o)
 			start = position + 1
 		}
 	}
 	withdrawBefore(math.MaxUint32)
+}
+
+// refAt says where an obligation in one of the strand's runs was saved.
+func (s *strand) refAt(r run, position int) intake.Ref {
+	return intake.Ref{Cycle: s.cycle, Shard: s.shard, Index: r.index + uint32(position) - r.position}
 }
 
 // waveStrands is how many strands' results are in memory at once. A cycle may give outcomes on the pages of 17,000 earlier ones.
@@ -344,22 +367,6 @@ func eachStrand[T any](strands []strand, work func(*strand) *T, take func(*T)) {
 			take(result)
 		}
 	}
-}
-
-// hashOutcomes returns the proposal's commitment to the outcomes. It is on the way from the cut-off
-// to finality, so it hashes only the exceptions, and leaves their causes to decideOutcomes.
-func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carry carrying) protocol.TreeHead {
-	tree := outcome.Joiner{Cycle: d.cycle}
-	eachStrand(d.strands, func(s *strand) *outcome.Tree {
-		part := new(outcome.Tree)
-		d.rulings(d.history, s, shortfalls, carry, func(r *ruling) {
-			if !r.unchanged {
-				part.Add(&r.Outcome)
-			}
-		})
-		return part
-	}, tree.Join)
-	return tree.Finish(d.intake[0])
 }
 
 // A cycleOutcomes value is what a commit makes of all that was due.
@@ -401,9 +408,11 @@ func (d *due) kept(shortfalls []netting.Shortfall, carry carrying) (slots, heldS
 type strandOutcomes struct {
 	summary Cycle
 	tree    outcome.Tree
-	pages   outcome.Pager
-	trails  outcome.TrailWriter
-	lots    lots.Writer
+	// once says that the tree leaves out what an earlier cycle has left open.
+	once   bool
+	pages  outcome.Pager
+	trails outcome.TrailWriter
+	lots   lots.Writer
 	// open has, for each stretch, the last page on which dated obligations are carried on.
 	open []intake.Ref
 }
@@ -430,7 +439,9 @@ func (s *strandOutcomes) add(r *ruling) {
 	if r.unchanged {
 		return
 	}
-	s.tree.Add(&r.Outcome)
+	if !s.once || !r.Repeats(s.pages.Cycle) {
+		s.tree.Add(&r.Outcome)
+	}
 	s.pages.Add(&r.Outcome)
 	if r.note.dated() || r.position == inLot {
 		s.trails.Add(&r.Outcome)
@@ -444,6 +455,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	kept, records := newPacker(count), machine.Shared(d.history)
 	page := func(of *strand) *strandOutcomes {
 		s := &strandOutcomes{
+			once:   d.listsOnce,
 			pages:  outcome.Pager{History: records, Cycle: d.cycle, Terse: d.takesTurns},
 			trails: outcome.TrailWriter{History: records, Cycle: d.cycle, Known: d.carried.trails}, lots: lots.Writer{Cycle: d.cycle},
 		}
@@ -467,12 +479,13 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 				s.lots.Add(new(e.row()))
 			}
 		})
+		s.tree.Hash()
 		s.pages.Turn()
 		s.trails.Turn()
 		return s
 	}
 	c.summary.Settled = uint64(d.rows.Len() - len(d.struck) - len(shortfalls))
-	tree, contents := outcome.Joiner{History: records, Cycle: d.cycle}, outcome.Contents{History: records, Cycle: d.cycle, InParts: d.packsSnapshots}
+	tree, contents := outcome.Joiner{History: records, Cycle: d.cycle, Once: d.listsOnce}, outcome.Contents{History: records, Cycle: d.cycle, InParts: d.packsSnapshots}
 	var writers []lots.Writer
 	var open []intake.Ref
 	var grown []outcome.TrailLength

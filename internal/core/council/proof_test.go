@@ -127,6 +127,23 @@ func TestEveryOutcomeHasAProofAndNoOtherHas(t *testing.T) {
 	story.Want(t, "the kinds of outcome", len(seen), 4)
 }
 
+func TestATreeListsAFailureInItsFirstCycleAndInItsLast(t *testing.T) {
+	for version, want := range map[int][]int{3: {1, 1, 1, 1}, 4: {1, 0, 0, 1}} {
+		w := story.New(t, func(g *protocol.Genesis) { g.Version, g.CarryCycles = version, 3 })
+		fails := w.Trade("ada", "bob", "GILT", 1, 10)
+		var listed []int
+		for cycle := range uint64(4) {
+			w.Settle()
+			proof := proofIn(t, w, fails, cycle+1)
+			listed = append(listed, len(proof.Page.Exceptions))
+			if got, err := w.Net.VerifyOutcome(proof); (err == nil) != (cycle == 3) || err == nil && got.Reason != protocol.Shortfall {
+				t.Errorf("in version %d, the proof of cycle %d gives %+v, %v", version, cycle+1, got, err)
+			}
+		}
+		story.Want(t, "the exceptions that each cycle lists", listed, want)
+	}
+}
+
 // A hash of the amount would give it away too, since there are few amounts to try.
 func TestAProofDoesNotDependOnTheShortfallAmount(t *testing.T) {
 	proofWith := func(balance uint64) []byte {

@@ -402,7 +402,8 @@ func (c *councilAudit) addUp(a *attempt) error {
 		if err := cmp.Or(c.dates.checkTurn(&d, status, changed), c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status), c.checkOutages(&d, status, judgedIn > c.cycle)); err != nil {
 			return fmt.Errorf("%s %w", describeRef(d.ref), err)
 		}
-		if changed || d.ref.Cycle < c.cycle && status.Final() {
+		isOld := d.ref.Cycle < c.cycle
+		if isOld && status.Final() || changed && (!isOld || !c.dates.rules.ListsFailuresOnce()) {
 			if first := d.ref.Page(); first != pages[len(pages)-1].First {
 				pages[len(pages)-1].Next = first
 				pages = append(pages, protocol.ExceptionPage{First: first})

@@ -131,7 +131,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/lots/draw.go", "if int64(fallen+book.Carried()) > room.Total {", "if int64(fallen+book.Carried()) < 0 {"},
 		},
 		"is carried beyond its last day": {
-			{"../../core/council/due.go", "n.last < d.nextDay", "n.last < d.dates.day"},
+			{"../../core/council/due.go", "nextDay: d.nextDay}", "nextDay: d.dates.day}"},
 		},
 		"the council's count of settled cycles is 1, and of commit certificates 0": {
 			plant.WithoutAssertions("../../core/council"),

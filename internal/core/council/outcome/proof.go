@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
@@ -13,9 +14,14 @@ import (
 // A Tree turns a cycle's exceptions, oldest first, into the leaves of the tree that its proposal commits to.
 type Tree struct {
 	page   protocol.ExceptionPage // the one that is being filled
-	item   []byte
 	leaves []Branch
+	// The last leaves have no hashes yet, since many are hashed faster than one. items has their pages, and ends says where each ends.
+	items []byte
+	ends  []int
 }
+
+// hashedTogether is how many pages wait for their hashes, at most.
+const hashedTogether = 64
 
 // A Branch is a leaf or a subtree of an outcome tree, with the first position that it covers.
 type Branch struct {
@@ -56,25 +62,55 @@ func (o *Outcome) exception() protocol.Exception {
 	return e
 }
 
+// Repeats reports whether a cycle leaves open an obligation that an earlier one has. From version 4 its tree does not list that.
+func (o *Outcome) Repeats(cycle uint64) bool { return o.Ref.Cycle < cycle && !o.Final() }
+
 // Add takes the next exception.
 func (t *Tree) Add(o *Outcome) {
-	if page := o.Ref.Page(); page != t.page.First {
+	e := o.exception()
+	t.List(o.Ref, e.Carried, e.Reason)
+}
+
+// List is Add for one who has only what the tree says of an outcome.
+func (t *Tree) List(ref intake.Ref, carried bool, reason protocol.Reason) {
+	if page := ref.Page(); page != t.page.First {
 		t.turn(page)
 	}
-	t.page.Exceptions = append(t.page.Exceptions, o.exception())
+	t.page.Exceptions = append(t.page.Exceptions, protocol.Exception{Offset: uint16(ref.Index % protocol.PagePositions), Carried: carried, Reason: reason})
 }
 
 func (t *Tree) turn(next intake.Ref) {
 	t.page.Next = next
-	t.item = t.page.Append(t.item[:0])
-	t.leaves = append(t.leaves, Branch{first: t.page.First, Hash: protocol.Leaf(t.item)})
+	t.items = t.page.Append(t.items)
+	t.ends = append(t.ends, len(t.items))
+	t.leaves = append(t.leaves, Branch{first: t.page.First})
 	t.page.First = next
 	t.page.Exceptions = t.page.Exceptions[:0]
+	if len(t.ends) == hashedTogether {
+		t.Hash()
+	}
+}
+
+// Hash hashes the pages that are complete. A caller with several trees may do that side by side, before it joins them.
+func (t *Tree) Hash() {
+	var items [hashedTogether][]byte
+	start := 0
+	for i, end := range t.ends {
+		items[i] = t.items[start:end]
+		start = end
+	}
+	waiting := t.leaves[len(t.leaves)-len(t.ends):]
+	for i, hash := range protocol.Leaves(items[:len(t.ends)]) {
+		waiting[i].Hash = hash
+	}
+	t.items = t.items[:0]
+	t.ends = t.ends[:0]
 }
 
 // Finish returns the leaves.
 func (t *Tree) Finish(cycle uint64) []Branch {
 	t.turn(intake.Ref{Cycle: cycle + 1})
+	t.Hash()
 	return t.leaves
 }
 
@@ -91,13 +127,20 @@ func treeKey(cycle uint64, record int) []byte {
 type treeTop struct {
 	shards   []protocol.Hash
 	subtrees []Branch
+	// once says that the tree has no outcome that [Outcome.Repeats].
+	once bool
 }
+
+// foldedTogether is how many subtrees a joiner makes at a time, side by side.
+const foldedTogether = 64
 
 // A Joiner makes a cycle's tree of its strands' trees. It keeps only one hash for each subtree.
 type Joiner struct {
 	// History, unless it is nil, gets the tree's records.
-	History  machine.Records
-	Cycle    uint64
+	History machine.Records
+	Cycle   uint64
+	// Once says that the trees have no outcome that [Outcome.Repeats].
+	Once     bool
 	rest     Tree
 	subtrees []Branch
 	size     uint64
@@ -113,35 +156,39 @@ func (j *Joiner) Join(later *Tree) {
 	if len(later.leaves) > 1 {
 		first = later.leaves[1].first
 	}
+	later.Hash()
 	j.rest.turn(first)
+	j.rest.Hash()
 	j.rest.page = later.page
-	j.fold(SubtreeLeaves)
-	for _, leaf := range later.leaves[1:] {
-		j.rest.leaves = append(j.rest.leaves, leaf)
-		j.fold(SubtreeLeaves)
+	j.rest.leaves = append(j.rest.leaves, later.leaves[1:]...)
+	if count := len(j.rest.leaves); count >= foldedTogether*SubtreeLeaves {
+		j.fold(count - count%SubtreeLeaves)
 	}
 }
 
-// fold makes a subtree of the leaves, if there are so many.
-func (j *Joiner) fold(least int) {
-	leaves := j.rest.leaves
-	if len(leaves) < least {
-		return
+// fold makes subtrees of so many of the leaves.
+func (j *Joiner) fold(count int) {
+	leaves, before := j.rest.leaves, len(j.subtrees)
+	j.subtrees = append(j.subtrees, make([]Branch, (count+SubtreeLeaves-1)/SubtreeLeaves)...)
+	parallel.Stretches(count, SubtreeLeaves, func(start, end int) {
+		j.subtrees[before+start/SubtreeLeaves] = Branch{first: leaves[start].first, Hash: TreeOver(leaves[start:end]).Head().Root}
+	})
+	for start := 0; start < count && j.History != nil; start += SubtreeLeaves {
+		j.History.Put(treeKey(j.Cycle, before+1+start/SubtreeLeaves), wire.AppendList(nil, leaves[start:min(count, start+SubtreeLeaves)], Branch.append))
 	}
-	j.subtrees = append(j.subtrees, Branch{first: leaves[0].first, Hash: TreeOver(leaves).Head().Root})
-	j.size += uint64(len(leaves))
-	if j.History != nil {
-		j.History.Put(treeKey(j.Cycle, len(j.subtrees)), wire.AppendList(nil, leaves, Branch.append))
-	}
-	j.rest.leaves = leaves[:0]
+	j.size += uint64(count)
+	j.rest.leaves = append(leaves[:0], leaves[count:]...)
 }
 
 // Finish returns the tree's head. It takes the leaves of the cycle's intake tree.
 func (j *Joiner) Finish(shards []protocol.Hash) protocol.TreeHead {
-	j.rest.Finish(j.Cycle)
-	j.fold(1)
+	j.fold(len(j.rest.Finish(j.Cycle)))
 	if j.History != nil {
-		j.History.Put(treeKey(j.Cycle, 0), wire.AppendList(protocol.AppendHashes(nil, shards), j.subtrees, Branch.append))
+		top := wire.AppendList(protocol.AppendHashes(nil, shards), j.subtrees, Branch.append)
+		if j.Once {
+			top = wire.AppendBool(top, true)
+		}
+		j.History.Put(treeKey(j.Cycle, 0), top)
 	}
 	return protocol.TreeHead{Size: j.size, Root: TreeOver(j.subtrees).Head().Root}
 }
@@ -151,6 +198,7 @@ func treeTopIn(records machine.Records, cycle uint64) (treeTop, bool) {
 		return treeTop{
 			shards:   protocol.ReadHashes(r),
 			subtrees: readBranches(r),
+			once:     r.Len() > 0 && r.Bool(),
 		}
 	})
 }
@@ -177,7 +225,9 @@ func ProveIn(records machine.Records, ref intake.Ref, cycle uint64) (*protocol.O
 		page.Next = last.subtrees[subtree+1].first
 	}
 	readPage(records, cycle, page.First, func(o Outcome) bool {
-		page.Exceptions = append(page.Exceptions, o.exception())
+		if !last.once || !o.Repeats(cycle) {
+			page.Exceptions = append(page.Exceptions, o.exception())
+		}
 		return true
 	})
 	return &protocol.OutcomeProof{

@@ -1,0 +1,186 @@
+package council
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// A proposal commits to the tree of its outcomes, so that tree lies between the cut-off and finality. From version 4 it lists an obligation
+// that is left open only in its first cycle, and when it ends. What it says of nearly all then follows from two bits: whether
+// netting left the obligation out, and whether this is its last try. The commit builds the tree again from whole rulings, and compares.
+
+// An expiry says which obligations have their last try in a cycle.
+type expiry struct {
+	cycle, carryCycles uint64
+	nextDay            protocol.Date
+}
+
+func (e expiry) reached(n *note, savedFor uint64) bool {
+	if n.dated() {
+		return n.last < e.nextDay
+	}
+	return e.cycle-savedFor >= e.carryCycles+uint64(n.spared)
+}
+
+// lastTries has the positions of the carried obligations that have reached an expiry, unless the cycle spares them.
+type lastTries struct {
+	expiry
+	positions positionSet
+}
+
+// findLastTries reads every carried obligation, so a tally does it before the cut. Only a change of the schedule makes it do so again.
+func (t *Tally) findLastTries(e expiry) lastTries {
+	last := lastTries{expiry: e, positions: newPositionSet(t.carried.len())}
+	parallel.Stretches(t.carried.len(), leastStretch, func(start, end int) {
+		for position := start; position < end; position++ {
+			if n := t.noteAt(position); e.reached(&n, t.firstCycleAt(position)) {
+				last.positions.add(position)
+			}
+		}
+	})
+	return last
+}
+
+// A positionSet has a bit for each position of a book.
+type positionSet []uint64
+
+func newPositionSet(length int) positionSet { return make(positionSet, length/64+1) }
+
+func (s positionSet) has(position int) bool { return s[position>>6]>>(position&63)&1 != 0 }
+func (s positionSet) add(position int)      { s[position>>6] |= 1 << (position & 63) }
+
+// next returns the set's first position from one on, or an end if that comes sooner.
+func (s positionSet) next(from, end int) int {
+	for ; from < end; from = from&^63 + 64 {
+		if word := s[from>>6] >> (from & 63); word != 0 {
+			return min(from+bits.TrailingZeros64(word), end)
+		}
+	}
+	return end
+}
+
+// A commitment is what an attempt's tree is made from.
+type commitment struct {
+	*due
+	shortfalls []netting.Shortfall
+	carry      carrying
+	lastTry    positionSet
+	// out has all that do not settle. unusual has those of them that need a whole ruling: the struck, the spared, and those that lacked nothing.
+	out, unusual positionSet
+}
+
+func (d *due) newCommitment(shortfalls []netting.Shortfall, carry carrying) *commitment {
+	c := &commitment{due: d, shortfalls: shortfalls, carry: carry, lastTry: d.lastTries.positions, out: newPositionSet(d.rows.Len()), unusual: newPositionSet(d.rows.Len())}
+	if e := d.expiry(carry); e != d.lastTries.expiry {
+		c.lastTry = d.findLastTries(e).positions
+	}
+	parallel.Stretches(len(shortfalls), 16*leastStretch, func(start, end int) {
+		for i := start; i < end; {
+			var out, unusual uint64
+			word := shortfalls[i].Index >> 6
+			for ; i < end && shortfalls[i].Index>>6 == word; i++ {
+				bit := uint64(1) << (shortfalls[i].Index & 63)
+				out |= bit
+				if shortfalls[i].ShortfallAmount == 0 {
+					unusual |= bit
+				}
+			}
+			atomic.OrUint64(&c.out[word], out) // Two stretches may share a word.
+			if unusual != 0 {
+				atomic.OrUint64(&c.unusual[word], unusual)
+			}
+		}
+	})
+	for _, position := range d.struck {
+		c.out.add(int(position))
+		c.unusual.add(int(position))
+	}
+	for _, s := range carry.spared {
+		c.unusual.add(int(s.position))
+	}
+	return c
+}
+
+// list adds a strand's exceptions to a tree.
+func (c *commitment) list(s *strand, tree *outcome.Tree) {
+	add := func(r *ruling) {
+		if !r.Repeats(c.cycle) {
+			tree.Add(&r.Outcome)
+		}
+	}
+	withdrawBefore, anyWithdrawn, isOld := c.withdrawals(c.history, s, c.carry, add), s.withdrawn.Last.Cycle != 0, s.cycle < c.cycle
+	var whole ruling
+	for _, r := range s.runs {
+		for position, end := int(r.position), int(r.position+r.length); position < end; position++ {
+			if !isOld {
+				position = c.out.next(position, end)
+			}
+			if position == end {
+				break
+			}
+			ref := s.refAt(r, position)
+			if anyWithdrawn {
+				withdrawBefore(ref.Index)
+			}
+			switch {
+			case !c.out.has(position):
+				tree.List(ref, false, protocol.OK)
+			case c.unusual.has(position):
+				short := c.shortfallAt(position)
+				c.ruleOn(&whole, ref, position, short == nil, short, c.carry)
+				add(&whole)
+			case c.isLastTry(position):
+				tree.List(ref, false, protocol.Shortfall)
+			case !isOld:
+				tree.List(ref, true, protocol.OK)
+			}
+		}
+	}
+	withdrawBefore(math.MaxUint32)
+}
+
+func (c *commitment) isLastTry(position int) bool {
+	if position < c.carried.len() {
+		return c.lastTry.has(position)
+	}
+	return c.expired(&note{last: c.dates.timingAt(position).last}, c.cycle, c.carry)
+}
+
+// shortfallAt returns nil unless netting left the obligation out.
+func (c *commitment) shortfallAt(position int) *netting.Shortfall {
+	i, found := slices.BinarySearchFunc(c.shortfalls, position, func(s netting.Shortfall, position int) int { return cmp.Compare(s.Index, position) })
+	if !found {
+		return nil
+	}
+	return &c.shortfalls[i]
+}
+
+// hashOutcomes returns the proposal's commitment to the outcomes. It leaves their causes to decideOutcomes.
+func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carry carrying) protocol.TreeHead {
+	list := func(s *strand, tree *outcome.Tree) {
+		d.rulings(d.history, s, shortfalls, carry, func(r *ruling) {
+			if !r.unchanged {
+				tree.Add(&r.Outcome)
+			}
+		})
+	}
+	if d.listsOnce {
+		list = d.newCommitment(shortfalls, carry).list
+	}
+	tree := outcome.Joiner{Cycle: d.cycle}
+	eachStrand(d.strands, func(s *strand) *outcome.Tree {
+		part := new(outcome.Tree)
+		list(s, part)
+		part.Hash()
+		return part
+	}, tree.Join)
+	return tree.Finish(d.intake[0])
+}
