@@ -139,7 +139,7 @@ func small[T ~int32 | ~uint32](v T) uint8 { return uint8(min(uint32(v), math.Max
 
 // FromAuthToken converts an auth token to its message.
 func FromAuthToken(p protocol.AuthToken) *pb.Pass {
-	return &pb.Pass{Member: p.Member, ExpiresMs: p.Expires, Only: uint32(p.Only), Signature: p.Signature[:]}
+	return &pb.Pass{Member: p.Member, ExpiresMs: p.Expires, Only: uint32(p.Only), Signature: p.Signature[:], ReadsRepos: true}
 }
 
 // ToAuthToken converts a message that was sent to the group.
@@ -177,13 +177,16 @@ type WithTerms interface {
 	GetAcceptByMs() uint64
 	GetMayHold() bool
 	GetKind() string
+	GetCloseMs() uint64
+	GetCloseLastDay() uint32
+	GetCloseCash() uint64
 }
 
 // ToTerms converts a message.
 func ToTerms(m WithTerms) protocol.Terms {
 	timing := protocol.Timing{
 		SettlementDate: protocol.Date(m.GetSettlementDate()), LastDay: protocol.Date(m.GetLastDay()), AcceptByMS: m.GetAcceptByMs(), MayHold: m.GetMayHold(),
-		Kind: protocol.KindNamed(m.GetKind()),
+		Kind: protocol.KindNamed(m.GetKind()), CloseMS: m.GetCloseMs(), CloseLastDay: protocol.Date(m.GetCloseLastDay()), CloseCash: m.GetCloseCash(),
 	}
 	return protocol.Terms{ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(), Shape: small(m.GetShape()), Timing: timing}
 }
@@ -207,6 +210,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue,
 		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Shape: uint32(o.Shape), Cancel: o.Cancel,
 		SettlementDate: uint32(o.SettlementDate), LastDay: uint32(o.LastDay), AcceptByMs: o.AcceptByMS, MayHold: o.MayHold, Kind: o.Kind.Name(),
+		CloseMs: o.CloseMS, CloseLastDay: uint32(o.CloseLastDay), CloseCash: o.CloseCash,
 	}
 	if o.OneSided() {
 		m.Sender = pb.Party(o.Side.From)

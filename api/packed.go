@@ -41,7 +41,10 @@ func appendFields(b []byte, o *protocol.Obligation) []byte {
 	if o.OneSided() {
 		b = appendSideFields(b, o)
 	}
-	return appendText(b, 27, o.Kind.Name())
+	b = appendText(b, 27, o.Kind.Name())
+	b = appendNumber(b, 28, o.CloseMS)
+	b = appendNumber(b, 29, o.CloseLastDay)
+	return appendNumber(b, 30, o.CloseCash)
 }
 
 func appendSideFields(b []byte, o *protocol.Obligation) []byte {

@@ -16,7 +16,7 @@ type Cancellation struct {
 	// Decided is false if it was refused or its date is forgotten, or beside an error.
 	Decided bool
 	// Won says that the obligation will never settle: the answer's cycle rejects it, or has.
-	// Of a shaped trade it says so of every part.
+	// Of a shaped trade it says so of every part. That of a repo takes both legs, or loses if the open has settled.
 	Won bool
 	// Taken has the numbers, from 1, of the parts of a shaped trade that the cancellation took. The others had ended before.
 	Taken []uint8
@@ -69,6 +69,14 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 // The status is current if it is known to heed all cycles before that one.
 func (c *Cancellation) decide(s Status, current bool) {
 	switch {
+	case s.IsRepo():
+		c.decide(s.Parts[0].Status, current)
+		if c.Decided {
+			c.Status = s
+		}
+		if c.Won {
+			c.Taken = []uint8{1, 2}
+		}
 	case s.State == Shaped:
 		c.decideParts(s, current)
 	case s.State == Forgotten:

@@ -63,7 +63,7 @@ func (c Cancellation) Fate() Fate {
 
 // Fate is refused if no change was made because the trade is not open, or its conditions were of a later version.
 func (m Modified) Fate() Fate {
-	closed := m.Before.Reason != protocol.OK || m.Before.State != "" && (m.Before.FirstCycle == 0 || m.Before.Final())
+	closed := m.Before.Reason != protocol.OK || m.Before.State != "" && (m.Before.FirstCycle == 0 || m.Before.PastChange())
 	if m.Overtaken || !m.Answered && closed {
 		return FateRefused
 	}

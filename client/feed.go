@@ -61,6 +61,7 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 type Outcome struct {
 	protocol.Identity
 	// Terms are the obligation's own. If PartOf is set, it is only a part of the trade with this identity.
+	// In the close of a repo the buyer and the seller have changed places, and so have their references. See [Outcome.Trade].
 	protocol.Terms
 	PartOf protocol.PartOf
 	Status
@@ -71,6 +72,12 @@ type Outcome struct {
 	// OnHoldSince is the cycle from which OnHoldBy applies, or 0 if nobody has ever held the obligation. Only the lists of a [Funding] set it.
 	OnHoldSince uint64
 }
+
+// Leg says whether the obligation is the open of a repo, its close, or neither.
+func (o *Outcome) Leg() protocol.RepoLeg { return o.LegOf(o.PartOf.Index()) }
+
+// Trade returns the identity under which the obligation's trade is saved.
+func (o *Outcome) Trade() protocol.Identity { return o.ForLeg(o.Leg()) }
 
 // Equal reports whether two outcomes say the same.
 func (o Outcome) Equal(other Outcome) bool {

@@ -220,6 +220,9 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 				risk.ShortOf = owed
 			}
 			due := o.SettlementDate <= f.Day || o.FirstCycle <= f.early[o.SettlementDate]
+			if o.Leg() == protocol.CloseLeg && o.CloseTime().After(f.Cutoff) {
+				due = o.State == Carried
+			}
 			if due && (risk.ShortOf != "" || o.State == Carried || o.OnHoldBy != 0) && !yield(risk, nil) {
 				return
 			}

@@ -128,7 +128,7 @@ func (h *Handle) modifyOnce(ctx context.Context, edit func(*protocol.Conditions)
 	overtaken := map[int]bool{}
 	for i, row := range open {
 		results[row] = Modified{Before: statuses[i]}
-		if statuses[i].FirstCycle == 0 || statuses[i].Final() {
+		if statuses[i].FirstCycle == 0 || statuses[i].PastChange() {
 			continue
 		}
 		id, wanted := &identities[row], statuses[i].Own

@@ -89,7 +89,7 @@ func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol
 	}
 	for i, row := range kept {
 		for _, status := range []Status{statuses[row], latest[i]} {
-			if status.Final() {
+			if status.PastChange() {
 				results[row].decide(status, true)
 			}
 		}
@@ -159,7 +159,7 @@ func (s SideStatus) Code() string {
 		return "DSEC"
 	case s.Differs&protocol.TermQuantity != 0:
 		return "DQUA"
-	case s.Differs&protocol.TermCash != 0:
+	case s.Differs&(protocol.TermCash|protocol.TermCloseCash) != 0:
 		return "DMON"
 	case s.Differs&protocol.TermSettlementDate != 0:
 		return "DDAT"

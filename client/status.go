@@ -22,7 +22,7 @@ const (
 	Waiting  State = "waiting" // put by until its settlement date
 	Settled  State = "settled"
 	Rejected State = "rejected"
-	// Shaped is the state of a shaped trade for good. Only its parts are pending, carried, settled or rejected.
+	// Shaped is the state of a shaped trade or a repo for good. Only its parts are pending, carried, settled or rejected.
 	Shaped State = "shaped"
 	// Forgotten says that the trade date is no longer remembered. If it was ever saved, it has long had its outcome.
 	Forgotten State = "forgotten"
@@ -46,13 +46,13 @@ type Status struct {
 	Cycle uint64 `json:"cycle,omitzero"`
 	// Shortfall says why it is carried or rejected.
 	Shortfall Shortfall `json:"shortfall,omitzero"`
-	// Reason says why it was rejected or is queued, or why the question was refused.
+	// Reason says why it was rejected or is queued or paused, or why the question was refused.
 	Reason protocol.Reason `json:"reason,omitzero"`
 	// TriedUntil is the last day that will try it, while an obligation with dates is waiting or carried.
 	TriedUntil protocol.Date `json:"tried_until,omitzero"`
 	Matching
 	Holds
-	// Parts has the parts of a shaped trade, in order. Proofs and feeds number them from 1.
+	// Parts has the parts of a shaped trade in order, or the open and the close of a repo. Proofs and feeds number them from 1.
 	Parts []PartStatus `json:"parts,omitzero"`
 }
 
@@ -77,11 +77,24 @@ type Matching struct {
 	CancellationRequestedBy protocol.Party `json:"cancellation_requested_by,omitzero"`
 }
 
-// A PartStatus says what became of one of the obligations into which a shaped trade is divided.
+// A PartStatus says what became of one of the obligations into which a shaped trade or a repo is divided.
 type PartStatus struct {
 	Quantity uint64 `json:"quantity,string"`
 	Cash     uint64 `json:"cash,string"`
+	// CloseMS is set for both legs of a repo. It says when the close falls due.
+	CloseMS uint64 `json:"close_ms,omitzero,string"`
 	Status
+}
+
+// IsRepo reports whether the two parts are the open and the close of a repo.
+func (s Status) IsRepo() bool { return len(s.Parts) == 2 && s.Parts[0].CloseMS != 0 }
+
+// PastChange reports whether no hold, mark or cancellation can reach the trade any more: it has ended, or it is a repo whose open has.
+func (s Status) PastChange() bool { return s.Final() || s.IsRepo() && s.Parts[0].Final() }
+
+// Paused reports whether the close of a repo is carried untried, during the suspension or the delisting that its Reason names.
+func (s Status) Paused() bool {
+	return s.State == Carried && (s.Reason == protocol.MemberSuspended || s.Reason == protocol.SecurityDelisted)
 }
 
 // Final reports whether the obligation is settled or rejected, or else whether every part of a shaped trade is one or the other.
@@ -99,7 +112,9 @@ func (s Status) Queued() bool { return s.State == Carried && s.Reason == protoco
 
 // Equal reports whether two statuses say the same.
 func (s Status) Equal(other Status) bool {
-	samePart := func(a, b PartStatus) bool { return a.Quantity == b.Quantity && a.Cash == b.Cash && a.Equal(b.Status) }
+	samePart := func(a, b PartStatus) bool {
+		return a.Quantity == b.Quantity && a.Cash == b.Cash && a.CloseMS == b.CloseMS && a.Equal(b.Status)
+	}
 	return s.State == other.State && s.FirstCycle == other.FirstCycle && s.Cycle == other.Cycle &&
 		s.Matching == other.Matching && s.Holds == other.Holds &&
 		s.Shortfall == other.Shortfall && s.Reason == other.Reason && s.TriedUntil == other.TriedUntil && slices.EqualFunc(s.Parts, other.Parts, samePart)
@@ -226,7 +241,7 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 		}
 		s := toStatus(m)
 		for _, part := range m.GetParts() {
-			s.Parts = append(s.Parts, PartStatus{Quantity: part.GetQuantity(), Cash: part.GetCash(), Status: toStatus(part.GetStatus())})
+			s.Parts = append(s.Parts, PartStatus{Quantity: part.GetQuantity(), Cash: part.GetCash(), CloseMS: part.GetCloseMs(), Status: toStatus(part.GetStatus())})
 		}
 		if !passing(s.Reason) {
 			value := statusAfter{Trade: Trade{Status: s, Terms: api.ToTerms(m.GetTerms()), OwnReference: m.GetOwnReference()}, heeds: response.SettledCycle >= cycles[i]}

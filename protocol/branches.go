@@ -166,6 +166,9 @@ func (n *Network) RecordsBriefChoices() bool { return n.ProtocolVersion() >= 4 }
 // TakesKinds reports whether a trade may be a free delivery or a payment alone.
 func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }
 
+// TakesCloses reports whether a trade may have a close, which makes it a repo.
+func (n *Network) TakesCloses() bool { return n.ProtocolVersion() >= 4 }
+
 // RefitsAfterSweeps reports whether a sweep after netting may credit any account, since what was excluded is then fitted again. Every fit is recorded, and cover has both accounts of each obligation that a sweep tries.
 func (n *Network) RefitsAfterSweeps() bool { return n.ProtocolVersion() >= 4 }
 

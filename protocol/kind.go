@@ -80,14 +80,14 @@ func (t *Terms) checkAmounts() Reason {
 	return OK
 }
 
-// CheckKind says why the network takes no trade of this kind, in an identity that names a venue or does not.
-func (n *Network) CheckKind(kind TradeKind, namesVenue bool) Reason {
+// CheckKind says why the network takes no trade of this kind or with this close, in an identity that names a venue or does not.
+func (n *Network) CheckKind(t *Timing, namesVenue bool) Reason {
 	switch {
-	case kind == Sale:
+	case !t.HasLaterTerms():
 		return OK
-	case namesVenue || kind > PaymentAlone:
+	case namesVenue || t.Kind > PaymentAlone:
 		return BadKind
-	case !n.TakesKinds():
+	case !n.TakesKinds(), t.HasClose() && !n.TakesCloses():
 		return KindNotInForce
 	}
 	return OK

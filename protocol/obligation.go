@@ -314,7 +314,7 @@ func (n *Network) checkGoods(o *Obligation) Reason {
 	if asset, listed := n.Asset(o.ISIN); !listed || asset == Cash {
 		return unlisted(o.ISIN)
 	}
-	if reason := n.CheckKind(o.Kind, o.Venue != ""); reason != OK {
+	if reason := n.CheckKind(&o.Timing, o.Venue != ""); reason != OK {
 		return reason
 	}
 	return o.checkNumbers(o.TradeDate)

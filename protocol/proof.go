@@ -216,6 +216,7 @@ type OutcomeProof struct {
 
 // A ProvenOutcome is what an OutcomeProof shows.
 type ProvenOutcome struct {
+	// Identity is the trade's, but that the parties change places in the close of a repo.
 	Identity
 	// Terms are those of the one obligation that is proved. If PartOf is set, that is only a part of the trade.
 	Terms
@@ -304,7 +305,7 @@ func (n *Network) followPaths(p *OutcomeProof) (ProvenOutcome, error) {
 	}
 	o, part := p.Row.Trade(), p.Row.partIndex()
 	return ProvenOutcome{
-		Identity: o.Identity, Terms: o.Parts()[part], PartOf: o.PartOf(part),
+		Identity: o.ForLeg(o.LegOf(part)), Terms: o.Parts()[part], PartOf: o.PartOf(part),
 		Cycle: last.Cycle, Digest: n.ProposalDigest(last), Reason: exception.Reason,
 	}, nil
 }

@@ -23,6 +23,9 @@ const (
 	BadSettlementDate Reason = "BAD_SETTLEMENT_DATE"
 	BadLastDay        Reason = "BAD_LAST_DAY"
 	BadAcceptBy       Reason = "BAD_ACCEPT_BY"
+	BadCloseTime      Reason = "BAD_CLOSE_TIME"
+	BadCloseLastDay   Reason = "BAD_CLOSE_LAST_DAY"
+	BadCloseCash      Reason = "BAD_CLOSE_CASH"
 	MissingSignature  Reason = "MISSING_SIGNATURE"
 	BadSignature      Reason = "BAD_SIGNATURE"
 
@@ -63,6 +66,9 @@ const (
 	Shortfall           Reason = "SHORTFALL"
 	NettingBudget       Reason = "NETTING_BUDGET"
 	LastDayOver         Reason = "LAST_DAY_OVER"
+	TermOver            Reason = "TERM_OVER"
+	OpenRejected        Reason = "OPEN_REJECTED"
+	CloseFailed         Reason = "CLOSE_FAILED"
 	DatedLimit          Reason = "DATED_LIMIT"
 	SupplyLimit         Reason = "SUPPLY_LIMIT"
 	IDReused            Reason = "ID_REUSED"
@@ -95,6 +101,7 @@ const (
 	BadPass    Reason = "BAD_PASS"
 	NotAParty  Reason = "NOT_A_PARTY"
 	NoSuchPart Reason = "NO_SUCH_PART"
+	IsARepo    Reason = "IS_A_REPO"
 	TooLarge   Reason = "TOO_LARGE"
 	RetryLater Reason = "RETRY_LATER"
 	NotReady   Reason = "NOT_READY"
@@ -119,18 +126,21 @@ var advice = map[Reason]string{
 	UnknownSecurity:   "That security is not listed on this network; check it against the genesis file.",
 	WrongLedger:       "Send cash to ReserveLedger and securities to TitleNet.",
 	BadAmount:         "Use whole amounts from 1 to 9223372036854775807. A trade of the kind free has no cash, one of the kind payment has no quantity, and no other has a zero.",
-	BadKind:           "Give the kind as sale, free or payment. A venue's trade can only be a sale, since a mandate covers nothing else.",
-	KindNotInForce:    "Free deliveries and payments alone need protocol version 4, and this network has not switched to it. Whoever holds the signed row can have it saved after the switch, while its trade date is recent, so do not settle it elsewhere until that date is too old.",
-	BadShape:          "Use a shape of 2 to 16 parts that leaves each at least one unit and one cent, or 0 for none. A free delivery needs only the unit, and a payment alone can have no shape.",
+	BadKind:           "Give the kind as sale, free or payment. A venue's trade can only be a sale without a close, since a mandate covers nothing else.",
+	KindNotInForce:    "Free deliveries, payments alone and repos need protocol version 4, and this network has not switched to it. Whoever holds the signed row can have it saved after the switch, while its trade date is recent, so do not settle it elsewhere until that date is too old.",
+	BadShape:          "Use a shape of 2 to 16 parts that leaves each at least one unit and one cent, or 0 for none. A free delivery needs only the unit, and a payment alone or a repo can have no shape.",
 	BadSettlementDate: "Give the settlement date as a real day in the form YYYYMMDD, from the trade date up to 30 days after it.",
 	BadLastDay:        "Give the last day as a real day in the form YYYYMMDD, up to 30 days after the settlement date, or after the trade date if there is none.",
 	BadAcceptBy:       "Give the time by which the obligation must be accepted in Unix milliseconds.",
+	BadCloseTime:      "Give a repo the time of its close, in Unix milliseconds: after the start of its settlement date, or of its trade date if there is none, and up to 370 days after that date.",
+	BadCloseLastDay:   "Give the close's last day as a real day in the form YYYYMMDD, from 1 to 30 days after the day of the close, or leave it out for 30.",
+	BadCloseCash:      "Give the cash of the close as a whole amount from 1 to 9223372036854775807. Only a loan of bonds, which has the kind free, has none.",
 	MissingSignature:  "A signature is missing; have each party sign, then send it again.",
 	BadSignature:      "A signature does not match; have each party sign these very terms for this network.",
 
 	StaleTradeDate:  "It is not saved, and the trade date is too old for a new obligation. The repair of a schedule that has run ahead could still let it in, so agree a current date only if this one is too old by your own calendar as well.",
 	FutureTradeDate: "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date, unless both parties have first had it cancelled.",
-	TooLate:         "It is not saved, and the open cycle closes after its time for acceptance or its last day; agree later ones, and sign again under the same id and date.",
+	TooLate:         "It is not saved, and the open cycle closes after its time for acceptance or its last day, or would have its close due; agree later ones, and sign again under the same id and date.",
 	Forgotten:       "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
 	Conflict:        "An obligation with this identity and other terms is already saved, and stands. A different trade needs its own id. To correct this one, cancel it." + rebooking,
 	Cancelled:       "Both parties cancelled it." + rebooking,
@@ -163,6 +173,9 @@ var advice = map[Reason]string{
 	Shortfall:           "Too little is available; fund the account, or have a reservation released. A ledger transaction or a request then needs a new id." + rebooking,
 	NettingBudget:       "The obligation would have fitted, but its parties' obligations spent their whole share of netting's budget; fund them, or send fewer that cannot settle." + rebooking,
 	LastDayOver:         "More was due than a cycle tries, so it took turns, and it had not settled in them when its last day ended; fund it by the start of that day." + rebooking,
+	TermOver:            "It is the open of a repo, and its date or its turn had not come by the last cycle before the close. Nothing has moved, and nothing is owed.",
+	OpenRejected:        "It is the close of a repo whose open was rejected, and the open's status says why. Nothing has moved, and nothing is owed.",
+	CloseFailed:         "It is the close of a repo whose open has settled, and it was short or barred up to its last day. Each party keeps what the open gave it, so take the proofs of both legs to close it out under your agreement.",
 	DatedLimit:          "The buyer, the seller or the venue had reached its limit of open obligations with dates, or its portion of the network's total; have some settle, or cancel some." + rebooking,
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used with other terms, whose result stands; use a new id only for a different request.",
@@ -194,7 +207,8 @@ var advice = map[Reason]string{
 
 	BadPass:    "Sign a fresh auth token for this group and this node with your member key, and check your clock.",
 	NotAParty:  "A member may see only its own business; ask as one of the parties.",
-	NoSuchPart: "Each part of a shaped trade has a proof of its own; name a part from 1 to the trade's shape, and none for an unshaped trade.",
+	NoSuchPart: "Each part of a shaped trade or a repo has a proof of its own; name a part from 1 to the trade's shape, 1 for an open, 2 for a close, and none for any other trade.",
+	IsARepo:    "The answer has a repo, which this program could take for a sale; upgrade it. A program of your own sets reads_repos in its pass, once it heeds close_ms.",
 	TooLarge:   "The request is too large; split it.",
 	RetryLater: "The node is busy and did not take the request; send it again shortly, or to another node.",
 	NotReady:   "The node is catching up; ask another node.",

@@ -61,8 +61,16 @@ func (n *Network) Due(t time.Time) uint64 {
 // FirstCycleFrom returns the first cycle, from this one on, that closes on a day or later. That is the one which
 // tries an obligation with this settlement date. A later cycle may close on an earlier day, if a repair lies between them.
 func (n *Network) FirstCycleFrom(cycle uint64, day Date) uint64 {
-	for n.Day(cycle) < day {
-		next := n.periodOf(cycle).due(day.Midnight().Add(-time.Millisecond)) + 1
+	if day == 0 {
+		return cycle
+	}
+	return n.FirstCycleAt(cycle, day.Midnight())
+}
+
+// FirstCycleAt is FirstCycleFrom for a time, such as that of a repo's close.
+func (n *Network) FirstCycleAt(cycle uint64, t time.Time) uint64 {
+	for n.Cutoff(cycle).Before(t) {
+		next := n.periodOf(cycle).due(t.Add(-time.Millisecond)) + 1
 		for _, p := range n.schedule {
 			if p.after >= cycle {
 				next = min(next, p.after+1)

@@ -55,6 +55,9 @@ const (
 	TermAcceptByMS
 	TermMayHold
 	TermKind
+	TermCloseLastDay
+	TermCloseMS
+	TermCloseCash
 )
 
 // termTable has each term's name in the API and in files, in the order of the bits.
@@ -71,6 +74,9 @@ var termTable = [...]struct {
 	{name: "accept_by_ms", differs: func(a, b Terms) bool { return a.AcceptByMS != b.AcceptByMS }},
 	{name: "may_hold", differs: func(a, b Terms) bool { return a.MayHold != b.MayHold }},
 	{name: "kind", differs: func(a, b Terms) bool { return a.Kind != b.Kind }},
+	{name: "close_last_day", differs: func(a, b Terms) bool { return a.CloseLastDay != b.CloseLastDay }},
+	{name: "close_ms", differs: func(a, b Terms) bool { return a.CloseMS != b.CloseMS }},
+	{name: "close_cash", differs: func(a, b Terms) bool { return a.CloseCash != b.CloseCash }},
 }
 
 // Differences names the fields in which two versions of an obligation's terms differ.
@@ -88,9 +94,13 @@ func Differences(a, b Terms) (set TermSet) {
 
 // ToldTo returns the part of the set that is in the answer to a row with some timing. A row without later terms is told only of
 // the first eight, so that its answer has the bytes of version 3. If its kind differs from another's, then so does an amount.
+// If the other is a repo, it is told of the shape, since a repo is saved in two parts.
 func (s TermSet) ToldTo(row Timing) TermSet {
 	if row.HasLaterTerms() {
 		return s
+	}
+	if s&TermCloseMS != 0 {
+		s |= TermShape
 	}
 	return s & math.MaxUint8
 }

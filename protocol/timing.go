@@ -23,9 +23,15 @@ type Timing struct {
 	MayHold bool `json:"may_hold,omitzero"`
 	// Kind makes the trade a free delivery or a payment alone.
 	Kind TradeKind `json:"kind,omitzero"`
+	// CloseLastDay is the last day whose cycles try the close. It is after the day of CloseMS, by [MaxDays] unless it is given.
+	CloseLastDay Date `json:"close_last_day,omitzero"`
+	// CloseMS makes the trade a repo. Its close is due from the first cycle whose cut-off is at this time, in Unix milliseconds, or later.
+	CloseMS uint64 `json:"close_ms,omitzero,string"`
+	// CloseCash is what the seller then pays, as it gets the quantity back. It is zero exactly if the trade's cash is.
+	CloseCash uint64 `json:"close_cash,omitzero,string"`
 }
 
-// Dated reports whether the obligation stays open until a last day, and not for a count of carries.
+// Dated reports whether the obligation stays open until a last day, and not for a count of carries. Of a repo, it speaks of the open.
 func (t Timing) Dated() bool { return t.SettlementDate != 0 || t.LastDay != 0 }
 
 // The byte after the time for acceptance adds up these flags. A term that came after version 3 has
@@ -33,6 +39,7 @@ func (t Timing) Dated() bool { return t.SettlementDate != 0 || t.LastDay != 0 }
 const (
 	flagMayHold = 1 << iota
 	flagKind
+	flagClose
 )
 
 func (t Timing) flags() (flags byte) {
@@ -41,6 +48,9 @@ func (t Timing) flags() (flags byte) {
 	}
 	if t.Kind != Sale {
 		flags |= flagKind
+	}
+	if t.HasClose() {
+		flags |= flagClose
 	}
 	return flags
 }
@@ -53,6 +63,9 @@ func (t Timing) AppendTiming(b []byte) []byte {
 	b = append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, t.SettlementDate), t.LastDay), t.AcceptByMS), t.flags())
 	if t.Kind != Sale {
 		b = append(b, byte(t.Kind))
+	}
+	if t.HasClose() {
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, t.CloseMS), t.CloseLastDay), t.CloseCash)
 	}
 	return b
 }
@@ -69,6 +82,11 @@ func ReadTiming(r *wire.Reader) Timing {
 	if flags&flagKind != 0 {
 		t.Kind = TradeKind(r.Byte())
 	}
+	if flags&flagClose != 0 {
+		t.CloseMS = r.Uint()
+		t.CloseLastDay = Date(r.Uint32())
+		t.CloseCash = r.Uint()
+	}
 	r.Require(flags == t.flags())
 	return t
 }
@@ -82,6 +100,8 @@ func (t Timing) check(tradeDate Date) Reason {
 		return BadLastDay
 	case t.AcceptByMS > maxTime:
 		return BadAcceptBy
+	case t.HasClose():
+		return t.checkClose(tradeDate)
 	}
 	return OK
 }

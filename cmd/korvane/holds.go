@@ -153,7 +153,7 @@ another computer, give them as --replaces.`
 					continue
 				}
 				line := lineOfModified(some[i].TradeID, result)
-				line.Repeat = replaces != "" && !result.Answered && !result.Overtaken && result.Before.Final()
+				line.Repeat = replaces != "" && !result.Answered && !result.Overtaken && result.Before.PastChange()
 				c.provisional = c.provisional || line.Provisional
 				if result.Forgotten() || result.Before.State == client.Forgotten {
 					forgotten = errForgotten

@@ -30,7 +30,7 @@ func obligationCommand() *cobra.Command {
 		Short: "Say what became of obligations to which you are party",
 		Long: `Obligation says whether one is unknown, pending, waiting, carried, settled or rejected,
 and which party was short if it was excluded; or that its date is forgotten. Of a shaped
-trade it says that of each part. Name one by its flags,
+trade or a repo it says that of each part. Name one by its flags,
 or give obligations in FILE or standard input as for submit. A row whose identity is saved
 with other terms is a conflict, and the command then exits with 3.`,
 		Example: `  korvane obligation --member M0001 --wait agreed.csv
@@ -84,8 +84,8 @@ func (c *caller) lineOfTrade(row *tradefile.Row, saved savedTrade) tradeLine {
 	if differs := compared.differs; differs != "" {
 		return tradeLine{
 			TradeID: row.TradeID, Status: client.Status{State: client.Conflict, Reason: protocol.Conflict}, Differs: differs,
-			description: fmt.Sprintf("not saved: %s in %s with the trade that has this identity, of %d %s %s",
-				protocol.Conflict, differs, saved.Terms.Quantity, saved.Terms.ISIN, describePrice(saved.Terms.Cash)),
+			description: fmt.Sprintf("not saved: %s in %s with the trade that has this identity, of %d %s %s%s",
+				protocol.Conflict, differs, saved.Terms.Quantity, saved.Terms.ISIN, describePrice(saved.Terms.Cash), describeClose(saved.Terms.Timing, saved.Terms.CloseCash)),
 		}
 	}
 	return tradeLine{
@@ -143,7 +143,7 @@ func describeTradeStatus(s client.Status, toParty bool) string {
 	text, parts, shaped := strings.Cut(describeStatus(s), "\n")
 	text += describeMatching(s.Matching)
 	// Only a party to an open trade is told who holds it now.
-	if toParty && !s.Final() {
+	if toParty && !s.PastChange() {
 		for _, part := range s.Parts {
 			if !part.Final() {
 				s.HeldBy |= part.HeldBy
@@ -161,6 +161,9 @@ func describeStatus(s client.Status) string {
 	why := ""
 	if lack := s.Shortfall; lack.Member != "" {
 		why = ": " + lack.String()
+		if s.Reason == protocol.CloseFailed {
+			why = ": " + string(s.Reason) + why
+		}
 	} else if s.Reason != protocol.OK {
 		why = ": " + string(s.Reason)
 	}
@@ -177,10 +180,16 @@ func describeStatus(s client.Status) string {
 	case client.Pending:
 		return fmt.Sprintf("pending for cycle %d", s.FirstCycle)
 	case client.Shaped:
+		if s.IsRepo() {
+			return describeRepo(s.Parts[0], s.Parts[1])
+		}
 		return describeParts(s.Parts)
 	case client.Waiting:
 		return fmt.Sprintf("waiting for its settlement date, and then to be tried until %d", s.TriedUntil)
 	case client.Carried:
+		if s.Paused() {
+			return fmt.Sprintf("not tried since cycle %d, and to be tried until %d once that ends%s", s.Cycle, s.TriedUntil, why)
+		}
 		if s.Queued() && s.Shortfall.Member != "" {
 			return fmt.Sprintf("waiting for room under a mandate after an outage; cycle %d had room for it, but %s was short", s.Cycle, s.Shortfall.Member)
 		}

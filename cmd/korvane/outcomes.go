@@ -61,8 +61,8 @@ func outcomeJSON(o *client.Outcome) outcome {
 }
 
 func (c *caller) describeTrade(o *client.Outcome) string {
-	clauses := describeVenue(o.Venue) + describePart(o.PartOf)
-	if o.SettlementDate != 0 {
+	clauses := describeVenue(o.Venue) + describeLeg(o.PartOf, o.Timing)
+	if o.SettlementDate != 0 && o.Leg() != protocol.CloseLeg {
 		clauses += fmt.Sprintf(", due on %d", o.SettlementDate)
 	}
 	if c.isVenue() {

@@ -45,6 +45,9 @@ func (c *caller) compareTrade(row *tradefile.Row, saved savedTrade) (result comp
 	case row.Denies(tradefile.MayHold):
 		given |= protocol.TermMayHold
 	}
+	if given != 0 && !row.Outcome {
+		given |= protocol.TermCloseMS // No flag adds a close to a file's row, so one without it is a sale.
+	}
 	result.note((given & protocol.Mismatch(row.Terms, saved.Terms, row.Side.Tolerance)).String())
 	switch {
 	case result.differs != "" || row.Side.Reference == "":

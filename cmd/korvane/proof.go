@@ -84,7 +84,7 @@ func (o provenOutcome) String() string {
 	deal := describeDeal(o.Buyer, o.Seller, protocol.Terms(o.provenTerms), o.Currency.Format(o.Cash))
 	return fmt.Sprintf("Trade %q%s of %d%s, in which %s,\n%s in cycle %d, which was committed as %x.\n"+
 		"This was checked against the roster of epoch %d. Keys retired since then could have forged it: see korvane roster --save.\n%s\n",
-		o.TradeID, describeVenue(o.Venue), o.TradeDate, describePart(o.PartOf), deal, ending, o.Cycle, o.Digest[:], o.Epoch, life)
+		o.TradeID, describeVenue(o.Venue), o.TradeDate, describeLeg(o.PartOf, o.Timing), deal, ending, o.Cycle, o.Digest[:], o.Epoch, life)
 }
 
 // saveProof writes a proof that the SDK has fetched, and says what it shows.
@@ -122,7 +122,7 @@ func proveCommand() *cobra.Command {
 		Long: `Prove writes a proof of a few kilobytes: the signed obligation, and Merkle paths from it
 and from its outcome to the proposal that was committed. Anyone who has the genesis can
 check it with korvane verify. It shows nobody else's trades. Each part of a shaped
-trade has a proof of its own: name it with --part.
+trade has a proof of its own: name it with --part. A repo's open is part 1, and its close part 2.
 Fetch it after the obligation has ended, and within the network's window of trade dates,
 which is five days unless the genesis says otherwise. It can then be renewed at any age.`,
 		Example: "  korvane prove --member M0001 --buyer M0001 --seller M0002 --trade-id T1 --out T1.proof",
@@ -132,7 +132,7 @@ which is five days unless the genesis says otherwise. It can then be renewed at 
 	var reference ownReference
 	reference.flag(cmd)
 	cmd.MarkFlagsOneRequired("trade-id", "reference")
-	cmd.Flags().Uint8Var(&part, "part", 0, "which part of a shaped trade to prove, from 1")
+	cmd.Flags().Uint8Var(&part, "part", 0, "which part of a shaped trade or a repo to prove, from 1")
 	cmd.Flags().StringVar(&out, "out", "", "`file` to write")
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		if err := reference.resolve(&c, &id); err != nil {

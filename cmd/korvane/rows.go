@@ -22,6 +22,7 @@ import (
 type rowFlags struct {
 	protocol.Obligation
 	acceptBy  string
+	closing   closeFlags
 	reference ownReference
 	fileFlags
 
@@ -88,6 +89,7 @@ func (r *rowFlags) giveTerms(cmd *cobra.Command) {
 	flags.StringVar(&r.acceptBy, "accept-by", "", "the `time` after which it is not accepted, such as 2027-01-04T17:00:00Z")
 	flags.BoolVar(&r.MayHold, "may-hold", false, "let either party hold the trade back from settlement")
 	flags.Var(kindFlag{kind: &r.Kind}, "kind", "sale, or free for a delivery with no --cash, or payment for cash with no --quantity")
+	r.closing.add(cmd, &r.Timing)
 	cmd.MarkFlagsRequiredTogether(r.key, "isin")
 }
 
@@ -139,7 +141,7 @@ func (r *rowFlags) parse(c *caller, args []string, p purpose) (f *tradefile.File
 	if len(args) > 0 {
 		return nil, usageErrorf("give either a file or --%s", r.key)
 	}
-	if err := cmp.Or(refuseFlags(c.cmd, "without a file", fileFlagNames...), r.requireAmounts(c.cmd)); err != nil {
+	if err := cmp.Or(refuseFlags(c.cmd, "without a file", fileFlagNames...), r.requireAmounts(c.cmd), r.closing.apply(c.cmd, &r.Timing)); err != nil {
 		return nil, err
 	}
 	if p.signs != nil && !p.offline {

@@ -256,6 +256,7 @@ func (s sideLine) text(w io.Writer) {
 	if s.SettlementDate != 0 {
 		fmt.Fprintf(w, " on %d", s.SettlementDate)
 	}
+	fmt.Fprint(w, describeClose(s.Timing, s.CloseCash))
 	if s.Hold {
 		fmt.Fprint(w, ", sent on hold")
 	}

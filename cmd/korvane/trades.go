@@ -23,7 +23,8 @@ A file is CSV, or JSON with one obligation to a line. CSV needs a header with tr
 trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents). It may have
 shape, settlement_date, last_day, accept_by, may_hold, cancel, currency, and the venue that
 sends the trade. In the column kind, free marks a delivery that has no cash, and payment marks
-cash that has no quantity. Any other column is refused, unless --ignore-columns names it.`
+cash that has no quantity. A repo has close_cash, and close_date or close_at, and may have
+close_last_day. Any other column is refused, unless --ignore-columns names it.`
 
 const (
 	// faultsShown is how many of a file's faults are listed.
@@ -49,6 +50,10 @@ A cancellation by flags needs --trade-date, since one with a wrong date cancels 
 A shaped trade is divided into a half, a quarter and so on, and each part settles or fails
 by itself. With --shape, each trade that has no shape gets that many parts, or as many as
 leave each part a unit and a cent. A cancellation must have the same shape as its trade.
+A payment alone or a repo can have none.
+
+A repo is a trade with a close, at which the seller gets the quantity back and pays --close-cash.
+One signature covers both legs. With --kind it is a loan of bonds or of cash.
 
 Nothing settles before its settlement date, and a trade with a date is tried until its
 last day. A trade with --accept-by is saved only for a cycle that closes by then. These
@@ -58,7 +63,9 @@ flags and --may-hold apply to each trade that does not have that term already.`,
   korvane sign --member M0001 --buyer M0001 --seller M0002 --trade-id T1 \
       --isin XS0000000009 --quantity 100 --cash 995000 > half.json
   korvane sign --member M0001 --buyer M0002 --seller M0001 --trade-id F1 \
-      --isin XS0000000009 --quantity 100 --kind free > half.json`,
+      --isin XS0000000009 --quantity 100 --kind free > half.json
+  korvane sign --member M0001 --buyer M0001 --seller M0002 --trade-id R1 --isin XS0000000009 \
+      --quantity 100 --cash 995000 --close-date 20270105 --close-cash 995083 > half.json`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	o.nameTrade(cmd)
@@ -88,8 +95,10 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 			if o.MayHold && row.Denies(tradefile.MayHold) && row.Fault == nil {
 				row.Fault = f.Errorf(row, tradefile.MayHold, "--may-hold says true, and the row says false")
 			}
-			if row.Shape == 0 {
+			if row.Shape == 0 && row.Divisible() {
 				row.Terms = row.Shaped(int(parts))
+			} else if row.Shape == 0 {
+				row.Shape = parts // It is refused.
 			}
 			row.SettlementDate = cmp.Or(row.SettlementDate, o.SettlementDate)
 			row.LastDay = cmp.Or(row.LastDay, o.LastDay)

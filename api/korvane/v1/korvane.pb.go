@@ -203,7 +203,7 @@ const (
 	Status_STATE_REJECTED Status_State = 5
 	// Its trade date is no longer remembered. If it was ever saved, it has long had its outcome.
 	Status_STATE_FORGOTTEN Status_State = 6
-	// Saved as a shaped trade. Only its parts are pending, carried, settled or rejected.
+	// Saved as a shaped trade or a repo. Only its parts are pending, carried, settled or rejected.
 	Status_STATE_SHAPED Status_State = 7
 	// Saved, and put by until its settlement date.
 	Status_STATE_WAITING Status_State = 8
@@ -557,7 +557,10 @@ type Pass struct {
 	Only uint32 `protobuf:"varint,4,opt,name=only,proto3" json:"only,omitempty"`
 	// The latest configuration version that the caller knows. It is not signed. A node that has not reached it
 	// says NOT_READY rather than that a member, a security or a key is unknown.
-	Edition       uint32 `protobuf:"varint,5,opt,name=edition,proto3" json:"edition,omitempty"`
+	Edition uint32 `protobuf:"varint,5,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The caller heeds close_ms. It is not signed. Without it, a read whose answer has a repo is refused with IS_A_REPO,
+	// and a list of sides leaves out the repos that others have sent. So no earlier program takes a repo for a sale.
+	ReadsRepos    bool `protobuf:"varint,6,opt,name=reads_repos,json=readsRepos,proto3" json:"reads_repos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +628,13 @@ func (x *Pass) GetEdition() uint32 {
 		return x.Edition
 	}
 	return 0
+}
+
+func (x *Pass) GetReadsRepos() bool {
+	if x != nil {
+		return x.ReadsRepos
+	}
+	return false
 }
 
 // Why something was refused. It is absent when nothing was wrong.
@@ -733,7 +743,15 @@ type Obligation struct {
 	Proviso Proviso `protobuf:"varint,26,opt,name=proviso,proto3,enum=korvane.v1.Proviso" json:"proviso,omitempty"`
 	// Empty or "sale" for a sale. With "free" the seller delivers and cash is 0. With "payment" the buyer pays and quantity is 0,
 	// and isin is the security that the payment concerns. Those two need version 4, and cannot come from a venue.
-	Kind          string `protobuf:"bytes,27,opt,name=kind,proto3" json:"kind,omitempty"`
+	Kind string `protobuf:"bytes,27,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Makes the trade a repo, or with a kind a loan of bonds or of cash: the buyer is to send the quantity back, and the seller to pay close_cash.
+	// That is due from the first cycle whose cut-off is at this time, in Unix milliseconds, or later. It may be up to 370 days after the open.
+	// A repo needs version 4, has no shape, and cannot come from a venue. It is saved as two parts: 1 is the open, and 2 the close.
+	CloseMs uint64 `protobuf:"varint,28,opt,name=close_ms,json=closeMs,proto3" json:"close_ms,omitempty"`
+	// The last day whose cycles try the close, from 1 to 30 days after the day of close_ms. 0 stands for 30.
+	CloseLastDay uint32 `protobuf:"varint,29,opt,name=close_last_day,json=closeLastDay,proto3" json:"close_last_day,omitempty"`
+	// It is 0 exactly if cash is.
+	CloseCash     uint64 `protobuf:"varint,30,opt,name=close_cash,json=closeCash,proto3" json:"close_cash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +973,27 @@ func (x *Obligation) GetKind() string {
 		return x.Kind
 	}
 	return ""
+}
+
+func (x *Obligation) GetCloseMs() uint64 {
+	if x != nil {
+		return x.CloseMs
+	}
+	return 0
+}
+
+func (x *Obligation) GetCloseLastDay() uint32 {
+	if x != nil {
+		return x.CloseLastDay
+	}
+	return 0
+}
+
+func (x *Obligation) GetCloseCash() uint64 {
+	if x != nil {
+		return x.CloseCash
+	}
+	return 0
 }
 
 // Says which trade a side has become. Two sides without a trade id are saved under the id that
@@ -1288,7 +1327,7 @@ type Answer struct {
 	// The first cycle that will try a saved obligation, or from which a cancellation strikes it if it is still due.
 	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// In a CONFLICT, or from the opposite side, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape, 16 settlement_date, 32 last_day, 64 accept_by_ms, 128 may_hold.
-	// A row that is no sale may also be told 256 kind.
+	// A row that is no sale may also be told 256 kind, 512 close_last_day, 1024 close_ms and 2048 close_cash. A sale is told 8 shape if the other is a repo.
 	Differs uint32 `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`
 	// Which of the response's attestations proves this answer.
 	Attestation *uint32 `protobuf:"varint,4,opt,name=attestation,proto3,oneof" json:"attestation,omitempty"`
@@ -1602,7 +1641,7 @@ type Status struct {
 	// Why it is carried or rejected.
 	Shortfall *Shortfall `protobuf:"bytes,4,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	Refusal   *Refusal   `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// The parts of a shaped trade, in order.
+	// The parts of a shaped trade, in order, or the open and the close of a repo.
 	Parts []*PartStatus `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The last day that will try it, as YYYYMMDD, while an obligation with dates is waiting or carried.
 	LastDay uint32 `protobuf:"varint,7,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
@@ -1836,7 +1875,9 @@ type PartStatus struct {
 	Quantity uint64                 `protobuf:"varint,1,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	Cash     uint64                 `protobuf:"varint,2,opt,name=cash,proto3" json:"cash,omitempty"`
 	// Its refusal, if it has one, is a reason without a message.
-	Status        *Status `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Status *Status `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// Set for both legs of a repo: when its close falls due.
+	CloseMs       uint64 `protobuf:"varint,4,opt,name=close_ms,json=closeMs,proto3" json:"close_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1890,6 +1931,13 @@ func (x *PartStatus) GetStatus() *Status {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *PartStatus) GetCloseMs() uint64 {
+	if x != nil {
+		return x.CloseMs
+	}
+	return 0
 }
 
 // Says which party could not pay or deliver. The two parties are told different things.
@@ -4446,17 +4494,19 @@ var File_korvane_v1_korvane_proto protoreflect.FileDescriptor
 const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\n" +
 	"\x18korvane/v1/korvane.proto\x12\n" +
-	"korvane.v1\"\x89\x01\n" +
+	"korvane.v1\"\xaa\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x04R\texpiresMs\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x12\n" +
 	"\x04only\x18\x04 \x01(\rR\x04only\x12\x18\n" +
-	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
+	"\aedition\x18\x05 \x01(\rR\aedition\x12\x1f\n" +
+	"\vreads_repos\x18\x06 \x01(\bR\n" +
+	"readsRepos\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x98\x06\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xf8\x06\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -4489,7 +4539,11 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\vfirst_cycle\x18\x19 \x01(\x04R\n" +
 	"firstCycle\x12-\n" +
 	"\aproviso\x18\x1a \x01(\x0e2\x13.korvane.v1.ProvisoR\aproviso\x12\x12\n" +
-	"\x04kind\x18\x1b \x01(\tR\x04kind\"M\n" +
+	"\x04kind\x18\x1b \x01(\tR\x04kind\x12\x19\n" +
+	"\bclose_ms\x18\x1c \x01(\x04R\acloseMs\x12$\n" +
+	"\x0eclose_last_day\x18\x1d \x01(\rR\fcloseLastDay\x12\x1d\n" +
+	"\n" +
+	"close_cash\x18\x1e \x01(\x04R\tcloseCash\"M\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04cash\x18\x01 \x01(\x04R\x04cash\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x12\n" +
@@ -4579,12 +4633,13 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"Conditions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\bR\x04hold\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"h\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"\x83\x01\n" +
 	"\n" +
 	"PartStatus\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x04R\bquantity\x12\x12\n" +
 	"\x04cash\x18\x02 \x01(\x04R\x04cash\x12*\n" +
-	"\x06status\x18\x03 \x01(\v2\x12.korvane.v1.StatusR\x06status\"l\n" +
+	"\x06status\x18\x03 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x19\n" +
+	"\bclose_ms\x18\x04 \x01(\x04R\acloseMs\"l\n" +
 	"\tShortfall\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +

@@ -162,6 +162,7 @@ func (x *Cursor) GetRow() uint32 {
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its terms, without the signatures. A part of a shaped trade has the trade's identity, and its own quantity and cash.
+	// With close_ms it is a leg of a repo. Part 2, the close, has its own cash and dates, and the buyer and the seller change places in it.
 	Obligation *Obligation `protobuf:"bytes,1,opt,name=obligation,proto3" json:"obligation,omitempty"`
 	Status     *Status     `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// With the status's two cycles, this makes the outcome's cursor.

@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -39,13 +40,13 @@ const (
 func appendFacts(numbers []uint64, e *entry) []uint64 {
 	n := e.note
 	if !n.dated() {
-		n = note{age: n.age, mayHold: n.mayHold, conditions: n.conditions, queued: n.queued, wasQueued: n.wasQueued, charged: n.charged, spared: n.spared}
+		n = note{age: n.age, mayHold: n.mayHold, repo: n.repo, conditions: n.conditions, queued: n.queued, wasQueued: n.wasQueued, charged: n.charged, spared: n.spared}
 	}
 	if n.spared == 0 {
 		n.charged = 0
 	}
 	return append(numbers, e.ref.Cycle, uint64(e.ref.Shard), uint64(e.ref.Index), uint64(e.venue),
-		uint64(n.age), uint64(n.due), uint64(n.last), oneIf(n.mayHold), uint64(n.heldBy), uint64(n.urgentBy),
+		uint64(n.age), uint64(n.due), uint64(n.last), uint64(n.repo)<<1|oneIf(n.mayHold), uint64(n.heldBy), uint64(n.urgentBy),
 		uint64(n.told), uint64(n.toldHeldBy), oneIf(n.anyShort), uint64(n.short.Member()), uint64(n.short.Asset()),
 		oneIf(n.queued), uint64(n.charged), uint64(n.spared), oneIf(n.wasQueued))
 }
@@ -76,7 +77,7 @@ func (c *carried) note(position int) note {
 	var n [noteColumns]uint64
 	c.facts.Get(position, venueColumn+1, n[:])
 	return note{
-		age: uint32(n[0]), due: protocol.Date(n[1]), last: protocol.Date(n[2]), mayHold: n[3] != 0,
+		age: uint32(n[0]), due: protocol.Date(n[1]), last: protocol.Date(n[2]), mayHold: n[3]&1 != 0, repo: lots.Repo(n[3] >> 1),
 		conditions: conditions{heldBy: protocol.Party(n[4]), urgentBy: protocol.Party(n[5])},
 		told:       outcome.State(n[6]), toldHeldBy: protocol.Party(n[7]), anyShort: n[8] != 0, short: protocol.AccountOf(protocol.Member(n[9]), protocol.Asset(n[10])),
 		queued: n[11] != 0, charged: protocol.Party(n[12]), spared: uint32(n[13]), wasQueued: n[14] != 0,

@@ -9,6 +9,7 @@ import (
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/council/outcome"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -20,12 +21,15 @@ import (
 // An expiry says which obligations have their last try in a cycle.
 type expiry struct {
 	cycle, carryCycles uint64
-	nextDay            protocol.Date
+	next               lots.Moment
 }
 
 func (e expiry) reached(n *note, savedFor uint64) bool {
+	if n.repo.OverAt(e.next) {
+		return true
+	}
 	if n.dated() {
-		return n.last < e.nextDay
+		return n.last < e.next.Day
 	}
 	return e.cycle-savedFor >= e.carryCycles+uint64(n.spared)
 }
@@ -111,11 +115,11 @@ func (d *due) newCommitment(shortfalls []netting.Shortfall, carry carrying) *com
 
 // list adds a strand's exceptions to a tree.
 func (c *commitment) list(s *strand, tree *outcome.Tree) {
-	add := func(r *ruling) {
+	add := c.withCloses(func(r *ruling) {
 		if !r.Repeats(c.cycle) {
 			tree.Add(&r.Outcome)
 		}
-	}
+	})
 	withdrawBefore, anyWithdrawn, isOld := c.withdrawals(c.history, s, c.carry, add), s.withdrawn.Last.Cycle != 0, s.cycle < c.cycle
 	var whole ruling
 	for _, r := range s.runs {
@@ -133,7 +137,7 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 			switch {
 			case !c.out.has(position):
 				tree.List(ref, false, protocol.OK)
-			case c.unusual.has(position):
+			case c.unusual.has(position), c.dates.anyLeg && c.isLastTry(position): // A leg of a repo does not simply end short.
 				short := c.shortfallAt(position)
 				c.ruleOn(&whole, ref, position, short == nil, short, c.carry)
 				add(&whole)
@@ -151,7 +155,8 @@ func (c *commitment) isLastTry(position int) bool {
 	if position < c.carried.len() {
 		return c.lastTry.has(position)
 	}
-	return c.expired(&note{last: c.dates.timingAt(position).last}, c.cycle, c.carry)
+	timing := c.dates.timingAt(position)
+	return c.expired(&note{last: timing.last, repo: timing.repo}, c.cycle, c.carry)
 }
 
 // shortfallAt returns nil unless netting left the obligation out.

@@ -100,6 +100,6 @@ func (c *Council) decideOutcomes() {
 	}
 	end := d.decideOutcomes(s.fit.Excluded, roots, s.carry)
 	assert(end.tree == s.attempts[len(s.attempts)-1].Proposal.Outcomes, "a commit gives the outcomes that were proposed")
-	end.summary.assertAccountsFor(d.rows.Len() + d.withdrawn)
+	end.summary.assertAccountsFor(d.rows.Len() + d.withdrawn + end.unopened)
 	s.cycleOutcomes = &end
 }

@@ -8,6 +8,7 @@ import (
 	"korvane.example/korvane/internal/core/council/exposure"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -36,6 +37,8 @@ type note struct {
 	charged protocol.Party
 	spared  uint32
 	short   protocol.Account
+	// repo is set for a leg of a repo (repos.go).
+	repo lots.Repo
 }
 
 func (n *note) dated() bool { return n.last != 0 }
@@ -69,12 +72,17 @@ func readNote(r *wire.Reader) (n note) {
 // A dateTally is the part of a [Tally] that concerns dated obligations.
 type dateTally struct {
 	dateCounts
-	// day is when the cycle is due to close.
-	day protocol.Date
+	// day and cutoff are when the cycle is due to close.
+	day    protocol.Date
+	cutoff lots.Moment
 	// waiting leaves out what the cycle tries, once the tally has begun.
 	waiting waiting
 	// early and overLimit are sorted positions: of obligations whose date has not come, and of those that were not admitted.
 	early, overLimit []uint32
+	// paused has the sorted positions of the closes that are due, and that the cycle's own rules bar.
+	paused []uint32
+	// anyLeg says that a leg of some repo is in the book.
+	anyLeg bool
 	// stretches has the timing of each obligation that is not carried. Those before the first have none.
 	stretches []timingStretch
 }
@@ -98,24 +106,32 @@ type timingStretch struct {
 	position  uint32
 	due, last protocol.Date
 	mayHold   bool
+	repo      lots.Repo
 }
 
 // Day returns the day of the oldest cycle without a commit. A repair of the schedule may change
 // that while the cycle is open, and the cycle then needs a new tally.
 func (c *Council) Day() protocol.Date { return c.rules.Day(c.settled + 1) }
 
-// nextDay returns the day of the cycle after the one that is being settled. That follows from the
+// Cutoff is Day with the time.
+func (c *Council) Cutoff() lots.Moment { return lots.MomentOf(c.rules.Cutoff(c.settled + 1)) }
+
+// nextCutoff returns the cut-off of the cycle after the one that is being settled. That follows from the
 // log at the cut, and leaves out a later repair of the schedule, so all attempts have the same.
-func (c *Council) nextDay() protocol.Date {
+func (c *Council) nextCutoff() lots.Moment {
 	length := time.Duration(c.net.rulesOf(c.settled+2, c.rules).CycleMS) * time.Millisecond
-	return protocol.DateOf(c.rules.Cutoff(c.settled + 1).Add(length))
+	return lots.MomentOf(c.rules.Cutoff(c.settled + 1).Add(length))
 }
 
 // beginDates counts the dated obligations that are open.
 func (t *Tally) beginDates() {
 	d := &t.dates
 	for position := range t.carried.len() {
-		if t.carried.note(position).due > d.day { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
+		n := t.carried.note(position)
+		if n.repo != 0 {
+			t.beginLeg(position, &n)
+		}
+		if n.earlyAt(d.cutoff) { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
 			d.early = append(d.early, uint32(position))
 		}
 	}
@@ -154,7 +170,8 @@ func (d *dateCounts) begin(c carried, w *waiting) {
 
 // add takes the next run of a cycle's obligations, which begins at a position. The positions in refused are over a mandate.
 func (d *dateTally) add(cycle uint64, r intake.Run, terms []netting.Obligation, position int, refused []uint32) {
-	s := timingStretch{due: r.Timing.SettlementDate, mayHold: r.Timing.MayHold}
+	s := timingStretch{due: r.Timing.SettlementDate, mayHold: r.Timing.MayHold, repo: lots.RepoOf(r.Leg, r.Timing.CloseMS)}
+	d.anyLeg = d.anyLeg || r.Leg != protocol.NoLeg
 	if r.Timing.Dated() {
 		s.last = d.rules.LastDayOf(r.Timing, d.day)
 	}
@@ -177,7 +194,7 @@ func (d *dateTally) add(cycle uint64, r intake.Run, terms []netting.Obligation, 
 			if limited {
 				d.count(r.Venue, o)
 			}
-			if s.due > d.day {
+			if s.repo.FallsDue(s.due).After(d.cutoff) {
 				d.early = append(d.early, at)
 			}
 		}
@@ -246,5 +263,5 @@ func (t *Tally) noteAt(position int) note {
 		return n
 	}
 	s := t.dates.timingAt(position)
-	return note{age: uint32(position - t.carried.len()), due: s.due, last: s.last, mayHold: s.mayHold}
+	return note{age: uint32(position - t.carried.len()), due: s.due, last: s.last, mayHold: s.mayHold, repo: s.repo}
 }

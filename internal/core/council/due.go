@@ -31,7 +31,7 @@ type due struct {
 	// allowed has the sorted positions of those that were over a mandate, and that the allowances cover with these draws.
 	allowed []uint32
 	draws   *allowance.Draws
-	// untried is held and queued together.
+	// untried is held, queued and paused together.
 	untried []uint32
 	// conditions has those that the cycle's modifications leave, in order.
 	conditions []placedConditions
@@ -41,7 +41,9 @@ type due struct {
 	intake        protocol.Tree // over the contributions
 	book          netting.Book
 	urgent        []netting.Urgency
-	nextDay       protocol.Date
+	// next is the cut-off of the next cycle, and nextDay its day.
+	next    lots.Moment
+	nextDay protocol.Date
 	// waiting is the tally's, without the obligations that the cycle rejects there, and withdrawn is how many those are.
 	waiting   waiting
 	withdrawn int
@@ -61,13 +63,13 @@ func (c *Council) due() *due {
 // dueFrom leaves out what was cancelled or is over a mandate, and what the amendments up to the last attempt have barred.
 func (c *Council) dueFrom(t *Tally) *due {
 	s := c.settling
-	if t.cycle != c.settled+1 || t.dates.day != c.Day() || !t.Complete() {
+	if t.cycle != c.settled+1 || t.dates.cutoff != c.Cutoff() || !t.Complete() {
 		panic("the job was not given the complete tally of its cycle")
 	}
 	// The last commit heeded all that was enacted up to its cut, and rejected what that barred.
 	bars, _ := barsIn(c.net, c.net.Amendments()[:s.configVersion], t.cycle)
 	news := c.mandates.queues.News(c.rules.network(), t.cycle, c.mandateLog(), s.disturbed, c.endedMandates(s.mandates, s.configVersion))
-	return newDue(t, bars, c.nextDay(), news, c.allowanceDeal())
+	return newDue(t, bars, c.nextCutoff(), news, c.allowanceDeal())
 }
 
 // unfinished returns the oldest cycle that has an obligation without its outcome, or may have. Dated ones do not count.
@@ -78,8 +80,8 @@ func (c *Council) unfinished() uint64 {
 	return c.settled + 1
 }
 
-func newDue(t *Tally, bars lastBars, nextDay protocol.Date, news queues.News, deal allowance.Deal) *due {
-	d := &due{Tally: t, strands: t.strands(), room: queues.Ruling{Over: t.venues.over}, bars: bars, nextDay: nextDay}
+func newDue(t *Tally, bars lastBars, next lots.Moment, news queues.News, deal allowance.Deal) *due {
+	d := &due{Tally: t, strands: t.strands(), room: queues.Ruling{Over: t.venues.over}, bars: bars, next: next, nextDay: next.Day}
 	counts := t.venues.exposures.counts
 	if frozen := t.venues.exposures.frozen; frozen != nil {
 		d.room = frozen.AtCut(t.venues.exposures.backlog, news.Log, t.venues.over)
@@ -107,8 +109,9 @@ func newDue(t *Tally, bars lastBars, nextDay protocol.Date, news queues.News, de
 	if bars.members != nil {
 		d.struck = d.struckOrBarred()
 	}
+	paused := d.pauseCloses()
 	d.urgent = d.heedModifications()
-	d.untried = union(d.room.Queued, d.held)
+	d.untried = union(union(d.room.Queued, paused), d.held)
 	d.intake = protocol.NewTree(leaves)
 	d.book = t.rows.Open(d.struck).WithUrgent(d.urgent)
 	return d
@@ -150,7 +153,11 @@ func (d *due) barOf(position int) protocol.Reason {
 	if d.bars.anyVenue {
 		venue = d.venueAt(position)
 	}
-	return d.bars.reasonFrom(d.firstCycleAt(position), d.rows.Terms(position), venue)
+	bar := d.bars.reasonFrom(d.firstCycleAt(position), d.rows.Terms(position), venue)
+	if bar != protocol.OK && new(d.Tally.noteAt(position)).closes() {
+		return protocol.OK
+	}
+	return bar
 }
 
 // whyStruck says why an obligation that is not held is rejected untried. It returns OK if it only has to wait for its date.
@@ -187,7 +194,7 @@ func (d *due) expired(n *note, savedFor uint64, carry carrying) bool {
 }
 
 func (d *due) expiry(carry carrying) expiry {
-	return expiry{cycle: d.cycle, carryCycles: carry.cycles, nextDay: d.nextDay}
+	return expiry{cycle: d.cycle, carryCycles: carry.cycles, next: d.next}
 }
 
 // pressing returns how many carried obligations would have at most one more try, if none were dated or spared.
@@ -211,6 +218,8 @@ type ruling struct {
 	hold int
 	// unchanged says that it is dated, and fails as it did before. It is then no exception.
 	unchanged bool
+	// unopened says that it is a close in a lot, and is rejected with its open.
+	unopened bool
 }
 
 // remember notes what the ruling says of a dated obligation.
@@ -227,6 +236,9 @@ func (r *ruling) remember() {
 	r.LastDay = r.note.last
 	r.note.told = r.State
 	r.note.toldHeldBy = r.HeldBy
+	if r.note.closes() {
+		r.note.toldHeldBy = toldOfPause(r.Reason)
+	}
 	r.note.anyShort = r.ShortfallAmount.Amount > 0
 	r.note.short = r.ShortfallAmount.Account
 	r.unchanged = r.note == before
@@ -279,6 +291,9 @@ func (d *due) ruleOn(o *ruling, ref intake.Ref, position int, struck bool, short
 		o.Reason = protocol.OverMandate
 		o.HeldBy = 0
 	}
+	if o.note.repo != 0 {
+		d.ruleOnLeg(o)
+	}
 	o.note.wasQueued = o.note.wasQueued || d.queues().MayHavePassedQueue(position)
 	o.remember()
 	if o.note.queued {
@@ -300,6 +315,10 @@ func (d *due) withdrawals(records machine.Records, s *strand, carry carrying, vi
 				}
 				expiring++
 			}
+			o.note.repo = lots.RepoOf(withdrawn.Leg, 0)
+			if o.note.closes() && o.State == outcome.Rejected {
+				o.Reason = protocol.CloseFailed
+			}
 			visit(&o)
 		}
 	}
@@ -309,6 +328,7 @@ func (d *due) withdrawals(records machine.Records, s *strand, carry carrying, vi
 // struck, left out, settled late or withdrawn. The visitor may change a ruling, but not keep it.
 func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.Shortfall, carry carrying, visit func(*ruling)) {
 	var o ruling
+	visit = d.withCloses(visit)
 	withdrawBefore := d.withdrawals(records, s, carry, visit)
 	short, struck := 0, 0
 	for _, r := range s.runs {
@@ -376,6 +396,8 @@ type cycleOutcomes struct {
 	waiting waiting
 	tree    protocol.TreeHead
 	release queues.Release
+	// unopened counts the closes that it rejects in their lots, with their opens.
+	unopened int
 }
 
 // kept numbers the shortfalls and the untried obligations that are carried on, together in order of age, and counts them.
@@ -414,10 +436,14 @@ type strandOutcomes struct {
 	trails outcome.TrailWriter
 	lots   lots.Writer
 	// open has, for each stretch, the last page on which dated obligations are carried on.
-	open []intake.Ref
+	open     []intake.Ref
+	unopened []intake.Ref
 }
 
 func (s *strandOutcomes) add(r *ruling) {
+	if r.unopened {
+		s.unopened = append(s.unopened, r.Ref)
+	}
 	switch r.State {
 	case outcome.Carried:
 		s.summary.Carried++
@@ -487,7 +513,7 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 	c.summary.Settled = uint64(d.rows.Len() - len(d.struck) - len(shortfalls))
 	tree, contents := outcome.Joiner{History: records, Cycle: d.cycle, Once: d.listsOnce}, outcome.Contents{History: records, Cycle: d.cycle, InParts: d.packsSnapshots}
 	var writers []lots.Writer
-	var open []intake.Ref
+	var open, unopened []intake.Ref
 	var grown []outcome.TrailLength
 	eachStrand(d.strands, page, func(s *strandOutcomes) {
 		c.summary.Settled += s.summary.Settled
@@ -498,13 +524,15 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 		contents.Add(&s.pages)
 		writers = append(writers, s.lots)
 		open = append(open, s.open...)
+		unopened = append(unopened, s.unopened...)
 		grown = append(grown, s.trails.Grown...)
 	})
 	c.carried = kept.packed
 	assert(c.summary.Carried == uint64(c.carried.len()), "each obligation that is carried on has its place")
 	c.carried.findOldestPlain()
 	c.carried.trails = sorted.Overlay(d.carried.trails, grown, outcome.CompareTrails)
-	c.waiting = d.stillWaiting(records, writers)
+	c.unopened = len(unopened)
+	c.waiting = d.stillWaiting(records, writers, unopened)
 	outcome.PutOpen(records, d.cycle, append(open, c.waiting.lots.LastPages()...))
 	contents.Finish()
 	c.tree = tree.Finish(d.intake[0])

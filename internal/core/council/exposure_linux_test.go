@@ -8,6 +8,7 @@ import (
 	"korvane.example/korvane/internal/core/council/allowance"
 	"korvane.example/korvane/internal/core/council/queues"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -64,7 +65,7 @@ func BenchmarkMandates(b *testing.B) {
 				cut := time.Now()
 				log := council.mandateLog()
 				deal := allowance.Book{}.Disturbed(kind.earned, 1).Deal(*council.governance.Mandates(), log, log.Taken, council.endedMandates(log.Taken, 0))
-				d := newDue(t, lastBars{}, 0, queues.News{}, deal)
+				d := newDue(t, lastBars{}, lots.Moment{}, queues.News{}, deal)
 				b.ReportMetric(float64(len(t.venues.over)), "over")
 				b.ReportMetric(float64(len(d.allowed)), "allowed")
 				d.hashOutcomes([]netting.Shortfall{}, carrying{})

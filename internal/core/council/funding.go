@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"time"
 
 	"korvane.example/korvane/internal/base/wide"
 	"korvane.example/korvane/internal/base/wire"
@@ -25,18 +26,27 @@ type Unsettled struct {
 	HeldSince uint64
 	// Queued says that it waits for room under a mandate, which may not come in the next cycle.
 	Queued bool
+	// CloseMS is set for the close of a repo. HeldBy then speaks of its open, which may have settled.
+	CloseMS uint64
 }
+
+// unsettledClose stands in the place of Queued, which no close is, if CloseMS follows.
+const unsettledClose = 2
 
 // Append appends its encoding.
 func (u Unsettled) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(intake.AppendTerms(u.Terms, b), u.Venue), u.FirstCycle)
 	b = wire.AppendUint(wire.AppendBool(b, u.Dated), u.SettlementDate)
-	return wire.AppendBool(wire.AppendUint(append(b, byte(u.HeldBy)), u.HeldSince), u.Queued)
+	b = wire.AppendUint(append(b, byte(u.HeldBy)), u.HeldSince)
+	if u.CloseMS != 0 {
+		return wire.AppendUint(append(b, unsettledClose), u.CloseMS)
+	}
+	return wire.AppendBool(b, u.Queued)
 }
 
 // ReadUnsettled undoes [Unsettled.Append].
 func ReadUnsettled(r *wire.Reader) Unsettled {
-	return Unsettled{
+	u := Unsettled{
 		Terms:          intake.ReadTerms(r),
 		Venue:          protocol.Venue(r.UpTo(protocol.MaxVenues)),
 		FirstCycle:     r.Uint(),
@@ -44,8 +54,13 @@ func ReadUnsettled(r *wire.Reader) Unsettled {
 		SettlementDate: protocol.Date(r.Uint32()),
 		HeldBy:         protocol.Party(r.Byte()),
 		HeldSince:      r.Uint(),
-		Queued:         r.Bool(),
 	}
+	last := r.UpTo(unsettledClose)
+	u.Queued = last == 1
+	if last == unsettledClose {
+		u.CloseMS = r.Uint()
+	}
+	return u
 }
 
 // A Funding sums one member's unsettled obligations by the rules with which the coming cycles will try them. Nothing is decided by it.
@@ -67,7 +82,9 @@ type fundingKey struct {
 	first uint64
 	// limited says that their first cycle has yet to hold them against a venue's mandates, or the limits of dated obligations.
 	limited, dated bool
-	venue          protocol.Venue
+	// closes says that they are closes of repos, which fall due at a time and not on a date.
+	closes bool
+	venue  protocol.Venue
 }
 
 type fundingGroup struct {
@@ -104,6 +121,14 @@ func (f *Funding) Add(u *Unsettled) (known bool) {
 		return false
 	}
 	key := fundingKey{tried: f.net.FirstCycleFrom(max(u.FirstCycle, f.settled+1), u.SettlementDate), date: u.SettlementDate}
+	barred := f.bars.reasonFrom(u.FirstCycle, u.Terms, u.Venue) != protocol.OK
+	if u.CloseMS != 0 {
+		key.tried = f.net.FirstCycleAt(key.tried, time.UnixMilli(int64(u.CloseMS)))
+		key.closes = true
+		// Its proceeds are not counted on if a hold may yet keep its open from settling.
+		barred = u.HeldBy != 0 || (*cycleRules)(f.net).barOf(u.Terms) != protocol.OK
+		u = &Unsettled{Terms: u.Terms}
+	}
 	if u.FirstCycle > f.settled {
 		key.first = u.FirstCycle
 		key.limited = u.Venue != 0 || u.Dated
@@ -130,7 +155,7 @@ func (f *Funding) Add(u *Unsettled) (known bool) {
 	}
 	delivers, receives := gives.Amount > 0, gets.Amount > 0 // A free delivery or a payment alone has only one flow.
 	// What is barred must still be funded, since an attempt that had already begun may settle it.
-	if u.HeldBy != 0 || !holdsApply || u.Queued || f.bars.reasonFrom(u.FirstCycle, u.Terms, u.Venue) != protocol.OK {
+	if u.HeldBy != 0 || !holdsApply || u.Queued || barred {
 		gets.Amount = 0
 	}
 	f.size -= len(group.flows)
@@ -191,7 +216,7 @@ func (d Doubts) about(member protocol.Member, key fundingKey) (doubted, overtake
 
 // Needs is what a member must have for all its unsettled obligations to settle.
 type Needs struct {
-	// Days has what is due by the next cut-off, and then each later settlement date.
+	// Days has what is due by the next cut-off, and then each later settlement date. The first of those is today, if some close falls due later in it.
 	Days   []DayNeeds
 	OnHold uint64
 	// Early has the later settlement dates that count under the first day. Each is for the obligations that were saved up to a cycle.
@@ -221,12 +246,20 @@ func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs
 		closed = max(closed, max(key.first, 1)-1) // A shard may be ahead of whoever told of the cuts.
 	}
 	needs := Needs{OnHold: f.onHold, Early: map[protocol.Date]uint64{}}
-	cycles, days := map[uint64]*fundingGroup{}, map[protocol.Date]*fundingGroup{}
+	cycles, days := map[uint64]*fundingGroup{}, map[protocol.Date]map[uint64]*fundingGroup{}
 	for key, group := range f.groups {
 		var due *fundingGroup
 		// A cycle that was cut too early keeps its day, with or without a repair of the schedule, and so tries an obligation before its date.
-		if day := min(key.date, protocol.DateOf(f.net.FallsDue(key.tried))); day > today && key.tried > closed {
-			due = groupAt(days, day)
+		day, laterToday := min(key.date, protocol.DateOf(f.net.FallsDue(key.tried))), false
+		if key.closes {
+			day = max(today, protocol.DateOf(f.net.FallsDue(key.tried)))
+			laterToday = key.tried > closed+1
+		}
+		if day > today && key.tried > closed || laterToday {
+			if days[day] == nil {
+				days[day] = map[uint64]*fundingGroup{}
+			}
+			due = groupAt(days[day], key.tried)
 		} else {
 			due = groupAt(cycles, key.tried)
 			if key.date > today {
@@ -245,11 +278,7 @@ func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs
 	}
 
 	soFar := runningFlows{}
-	var inTurn []*fundingGroup
-	for _, cycle := range slices.Sorted(maps.Keys(cycles)) {
-		inTurn = append(inTurn, cycles[cycle])
-	}
-	needs.Days = []DayNeeds{soFar.settle(today, inTurn...)}
+	needs.Days = []DayNeeds{soFar.settle(today, cycles)}
 	for _, day := range slices.Sorted(maps.Keys(days)) {
 		needs.Days = append(needs.Days, soFar.settle(day, days[day]))
 	}
@@ -259,10 +288,11 @@ func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs
 type runningFlows map[protocol.Asset]flow
 
 // settle adds a day's cycles to the flows. They settle one by one, so what comes in with a later one does not fund an earlier one.
-func (r runningFlows) settle(day protocol.Date, cycles ...*fundingGroup) DayNeeds {
+func (r runningFlows) settle(day protocol.Date, cycles map[uint64]*fundingGroup) DayNeeds {
 	type peak struct{ needed, ifAdmitted wide.Uint }
 	needs, peaks := DayNeeds{Day: day}, map[protocol.Asset]peak{}
-	for _, cycle := range cycles {
+	for _, number := range slices.Sorted(maps.Keys(cycles)) {
+		cycle := cycles[number]
 		needs.Obligations += cycle.obligations
 		for asset, sums := range cycle.flows {
 			sums = sums.plus(r[asset])

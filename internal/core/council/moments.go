@@ -32,6 +32,7 @@ func (n *latestConfig) KeepsDatesAfterOutcomes() bool { return n.network().Keeps
 func (n *latestConfig) PacksSnapshots() bool          { return n.network().PacksSnapshots() }
 func (n *latestConfig) ShutsOutLedgers() bool         { return n.network().ShutsOutLedgers() }
 func (n *latestConfig) KeepsAllowances() bool         { return n.network().GrantsAllowances() }
+func (n *latestConfig) KeepsCloses() bool             { return n.network().TakesCloses() }
 func (n *latestConfig) KeepsOutages() bool            { return n.network().MeasuresOutages() }
 func (n *latestConfig) TimesOutages() bool            { return n.network().TimesOutages() }
 func (n *latestConfig) SparesShrinkingBacklogs() bool { return n.network().SparesShrinkingBacklogs() }

@@ -19,7 +19,7 @@ type openCounts struct {
 	none bool
 }
 
-// countOpen is called as the oldest cycle without a commit is committed. It counts only what is carried. So it makes no count
+// countOpen is called as the oldest cycle without a commit is committed. It counts only what is carried, and closes. So it makes no count
 // while something that is due waits for its turn, or a repair of the schedule may have put back to wait what an earlier count has covered.
 func (c *Council) countOpen() {
 	o := &c.openCounts
@@ -40,6 +40,7 @@ func (c *Council) countOpen() {
 			}
 		}
 	}
+	end.waiting.closes.addTo(open)
 	o.none = len(open)+end.waiting.size == 0
 	count := intake.CountOpen(d.cycle, d.dates.day, open)
 	neverAny := o.none && o.latest.Cycle == 0 && c.waiting.size == 0

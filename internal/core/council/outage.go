@@ -185,6 +185,7 @@ func (c *Council) debt() (owed debt) {
 		s.carry.apply(&n, position)
 		ends := d.expired(&n, first, s.carry)
 		switch {
+		case n.repo.OverAt(d.next): // Nothing has moved, and its term is over.
 		case n.dated():
 			// While others wait for their turns, this may be its last.
 			if d.cycle <= c.away.last && (ends || d.waiting.deferred > 0 && n.last <= d.dates.day) {

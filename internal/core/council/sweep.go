@@ -75,6 +75,9 @@ func (d *due) maySweep(r *lots.Row, modified []intake.Modification) bool {
 	if i, found := slices.BinarySearchFunc(modified, intake.Modification{Ref: r.Ref}, compareModifications); found {
 		heldBy = modified[i].HeldBy
 	}
+	if r.Repo.Leg() == protocol.CloseLeg && (d.barOfClose(r.Terms) != protocol.OK || r.Repo.FallsDue(r.Due).After(d.dates.cutoff)) {
+		return false
+	}
 	return heldBy == 0 && r.Due <= d.dates.day && d.dates.day <= r.Last
 }
 

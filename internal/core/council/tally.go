@@ -109,9 +109,9 @@ func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
 func (c *Council) NewTally() *Tally {
 	return &Tally{
 		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures(), scan: c.mandates.queues.NewScan()},
-		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), waiting: c.waiting},
+		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), cutoff: c.Cutoff(), waiting: c.waiting},
 		history: c.records, takesTurns: c.rules.TakesTurns(), packsSnapshots: c.rules.CataloguesLots(), drafting: drafting{rules: c.rules},
-		listsOnce: c.rules.ListsFailuresOnce(), lastTries: lastTries{expiry: expiry{cycle: c.settled + 1, carryCycles: uint64(c.rules.CarryCycles), nextDay: c.nextDay()}},
+		listsOnce: c.rules.ListsFailuresOnce(), lastTries: lastTries{expiry: expiry{cycle: c.settled + 1, carryCycles: uint64(c.rules.CarryCycles), next: c.nextCutoff()}},
 		backlog: Backlog{Opening: Opening{carried: c.carried, waiting: c.waiting}, cycle: c.settled + 1, net: c.net, rules: c.rules},
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"korvane.example/korvane/internal/core/council/allowance"
 	"korvane.example/korvane/internal/core/council/queues"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -79,7 +80,7 @@ func TestATallyDoesNotDependOnHowItsChunksCame(t *testing.T) {
 					tally.Add(shard, first)
 				}
 			}
-			d := newDue(tally, lastBars{}, 0, queues.News{}, allowance.Deal{})
+			d := newDue(tally, lastBars{}, lots.Moment{}, queues.News{}, allowance.Deal{})
 			for position, ref := range byAge {
 				found, _ := positionOf(d.strands, ref)
 				if d.refAt(position) != ref || int(found) != position || d.rows.Terms(position) != terms[position] {

@@ -13,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/council/queues"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -24,7 +25,7 @@ func dueOf(contributions ...[]netting.Obligation) *due {
 	for shard, terms := range contributions {
 		t.Add(shard, intake.Chunk{Terms: terms, Runs: []intake.Run{{Height: uint64(shard), Count: len(terms)}}, Last: true})
 	}
-	return newDue(t, lastBars{}, 0, queues.News{}, allowance.Deal{})
+	return newDue(t, lastBars{}, lots.Moment{}, queues.News{}, allowance.Deal{})
 }
 
 // randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many left out.

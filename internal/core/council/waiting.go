@@ -28,9 +28,10 @@ const (
 // waiting is the obligations that wait on disk, for their settlement dates or for their turns.
 // A commit replaces it, and changes nothing in it, so a tally can share it.
 type waiting struct {
-	lots  lots.Set
-	loads exposure.ByVenue[load]
-	size  int // how many obligations the lots had at the last commit
+	lots   lots.Set
+	loads  exposure.ByVenue[load]
+	closes closeCounts
+	size   int // how many obligations the lots had at the last commit
 	// deferred is how many were due and had no turn, in the last cycle to begin.
 	deferred int
 }
@@ -53,7 +54,7 @@ type entry struct {
 
 func (e *entry) row() lots.Row {
 	return lots.Row{
-		Ref: e.ref, Terms: e.terms, Age: e.age, Due: e.due, Last: e.last, Venue: e.venue, MayHold: e.mayHold, HeldBy: e.heldBy, UrgentBy: e.urgentBy, WasQueued: e.wasQueued,
+		Ref: e.ref, Terms: e.terms, Age: e.age, Due: e.due, Last: e.last, Venue: e.venue, MayHold: e.mayHold, HeldBy: e.heldBy, UrgentBy: e.urgentBy, WasQueued: e.wasQueued, Repo: e.repo,
 		Told: lots.Told{Failed: e.told == outcome.Carried, HeldBy: e.toldHeldBy, AnyShort: e.anyShort, Short: e.short},
 	}
 }
@@ -61,12 +62,18 @@ func (e *entry) row() lots.Row {
 func entryOf(r *lots.Row) entry {
 	n := note{
 		age: r.Age, due: r.Due, last: r.Last, mayHold: r.MayHold, conditions: conditions{heldBy: r.HeldBy, urgentBy: r.UrgentBy},
-		told: outcome.Waiting, toldHeldBy: r.Told.HeldBy, anyShort: r.Told.AnyShort, short: r.Told.Short, wasQueued: r.WasQueued,
+		told: outcome.Waiting, toldHeldBy: r.Told.HeldBy, anyShort: r.Told.AnyShort, short: r.Told.Short, wasQueued: r.WasQueued, repo: r.Repo,
 	}
 	if r.Told.Failed {
 		n.told = outcome.Carried
 	}
 	return entry{ref: r.Ref, terms: r.Terms, venue: r.Venue, note: n}
+}
+
+// ownLoads copies the counts, which the tallies share, so that they may be changed.
+func (w *waiting) ownLoads() {
+	w.loads = w.loads.Clone()
+	w.closes = w.closes.clone()
 }
 
 func (w *waiting) load(x *exposure.Counts, r *lots.Row) { w.shift(x, r, 1, (*exposure.Sums).Add) }
@@ -78,6 +85,7 @@ func (w *waiting) unload(x *exposure.Counts, r *lots.Row) {
 func (w *waiting) shift(x *exposure.Counts, r *lots.Row, count int64, by func(*exposure.Sums, exposure.Sums)) {
 	w.loads.At(r.Venue, r.Terms.Buyer).count += count
 	w.loads.At(r.Venue, r.Terms.Seller).count += count
+	w.closes.shift(r, count)
 	if r.Venue == 0 {
 		return
 	}
@@ -132,13 +140,13 @@ func (c *carried) measureTrails(records machine.Records, known []outcome.TrailLe
 }
 
 func (b *Backlog) draw(records machine.Records) Opening {
-	o, book := b.Opening, drawing{before: b.carried, day: b.rules.Day(b.cycle)}
-	o.waiting.lots, o.waiting.deferred = o.waiting.lots.Draw(records, b.cycle, book.day, RoomOf(b.rules.network()), &book)
+	o, book := b.Opening, drawing{before: b.carried, cutoff: lots.MomentOf(b.rules.Cutoff(b.cycle))}
+	o.waiting.lots, o.waiting.deferred = o.waiting.lots.Draw(records, b.cycle, book.cutoff, RoomOf(b.rules.network()), &book)
 	if book.after == nil {
 		return o
 	}
 	o.carried = book.after.packed
-	o.waiting.loads = o.waiting.loads.Clone()
+	o.waiting.ownLoads()
 	x := &exposure.Counts{Net: b.net.network()}
 	for _, e := range b.carried.all() {
 		o.waiting.load(x, new(e.row()))
@@ -153,7 +161,7 @@ func (b *Backlog) draw(records machine.Records) Opening {
 type drawing struct {
 	before carried
 	after  *packer
-	day    protocol.Date
+	cutoff lots.Moment
 }
 
 func (d *drawing) Carried() int                  { return d.before.len() }
@@ -162,7 +170,7 @@ func (d *drawing) RefAt(position int) intake.Ref { return d.before.ref(position)
 // MayWait leaves out the undated obligations, of which every cycle must give an account, and the queued ones, which it must judge.
 func (d *drawing) MayWait(position int) bool {
 	n := d.before.note(position)
-	return n.dated() && n.due <= d.day && !n.queued
+	return n.dated() && !n.earlyAt(d.cutoff) && !n.queued
 }
 
 func (d *drawing) RowAt(position int) lots.Row {
@@ -179,7 +187,7 @@ func (d *drawing) Take(place int, r *lots.Row) { d.after.set(place, new(entryOf(
 func (d *due) withdraw(cancelled []intake.Ref) {
 	slices.SortFunc(cancelled, intake.Ref.Compare)
 	d.waiting = d.dates.waiting
-	w := &lots.Withdrawal{Cancelled: cancelled, Bars: d.bars.ofLots()}
+	w := &lots.Withdrawal{Cancelled: cancelled, Bars: d.bars.ofLots(), Next: d.next}
 	if d.endsTurns() {
 		w.LastBefore = d.nextDay // The sweep may yet settle some of those.
 	}
@@ -187,10 +195,10 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 		w.RewriteIn = d.cycle
 	}
 	d.withdrawal = w
-	if d.waiting.lots.Len() == 0 || len(cancelled) == 0 && d.bars.members == nil && w.LastBefore == 0 {
+	if !d.waiting.lots.Touches(w) {
 		return
 	}
-	d.waiting.loads = d.waiting.loads.Clone()
+	d.waiting.ownLoads()
 	x := &exposure.Counts{Net: d.backlog.net.network()}
 	var ended []lots.Endings
 	d.waiting.lots, ended = d.waiting.lots.Withdraw(d.history, w, endingBytes*d.dates.rules.BookLimit(), func(rows []lots.Row) {
@@ -213,10 +221,10 @@ func (d *due) withdraw(cancelled []intake.Ref) {
 	slices.SortFunc(d.strands, func(a, b strand) int { return cmp.Or(cmp.Compare(a.cycle, b.cycle), cmp.Compare(a.shard, b.shard)) })
 }
 
-// stillWaiting returns what waits after a commit of the cycle, and puts the records of its new lots. It takes the writers of the cycle's early obligations.
-func (d *due) stillWaiting(records machine.Records, added []lots.Writer) waiting {
-	w := d.waiting
-	w.loads = w.loads.Clone()
+// stillWaiting returns what waits after a commit of the cycle, and puts the records of its new lots. It takes the writers of the cycle's early obligations, and the closes that end with their opens.
+func (d *due) stillWaiting(records machine.Records, added []lots.Writer, unopened []intake.Ref) waiting {
+	w := d.waiting.withoutCloses(records, unopened)
+	w.ownLoads()
 	x := &exposure.Counts{Net: d.backlog.net.network()}
 	for i := range added {
 		for r := range added[i].Rows() {
@@ -242,6 +250,9 @@ func (w *waiting) encode(net *latestConfig) (shared [][]byte, b []byte) {
 	} else {
 		b = w.lots.AppendFirstVersion(b)
 	}
+	if net.KeepsCloses() {
+		b = w.closes.append(b)
+	}
 	for venue, members := range w.loads {
 		for member, l := range members {
 			if l.count > 0 {
@@ -262,6 +273,9 @@ func readWaiting(r *wire.Reader, records machine.Records, net *latestConfig) (w 
 		w.deferred = int(r.UpTo(math.MaxInt))
 	} else {
 		w.lots = lots.ReadFirstVersion(r, records)
+	}
+	if net.KeepsCloses() {
+		w.closes = readCloseCounts(r, net)
 	}
 	w.size = w.lots.Len()
 	last, members := -1, len(net.Members)

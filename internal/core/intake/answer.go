@@ -180,8 +180,8 @@ func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search)
 		s.saved++
 		s.usage.add(row.bundledBy(), part)
 	}
-	if row.Shape != 0 {
-		a.filing.Shaped = append(a.filing.Shaped, protocol.ShapedRow{Row: uint32(i), Parts: row.Shape})
+	if parts := row.PartCount(); parts > 1 {
+		a.filing.Shaped = append(a.filing.Shaped, protocol.ShapedRow{Row: uint32(i), Parts: uint8(parts)})
 	}
 }
 

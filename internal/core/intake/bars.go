@@ -21,7 +21,7 @@ func (s *Shard) bar(row *Row) protocol.Reason {
 	return barred
 }
 
-// awaitsSwitch reports whether a row is put off for its kind. Whoever checked it knew of a switch that this shard reaches only at its cut.
+// awaitsSwitch reports whether a row is put off for its kind or its close. Whoever checked it knew of a switch that this shard reaches only at its cut.
 func (s *Shard) awaitsSwitch(row *Row) bool {
-	return row.Timing.Kind != protocol.Sale && !s.net.TakesKinds()
+	return s.net.CheckKind(&row.Timing, false) == protocol.KindNotInForce
 }

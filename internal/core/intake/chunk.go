@@ -36,7 +36,9 @@ type Run struct {
 	Timing protocol.Timing
 	// Cancelled says that they are dated, and that their cancellations saved them. They count against no limit on what is open.
 	Cancelled bool
-	Count     int
+	// Leg is set for a leg of a repo. Timing then has that leg's dates, and the time of the close.
+	Leg   protocol.RepoLeg
+	Count int
 }
 
 // Len returns how much of the sequence the chunk covers.
@@ -92,18 +94,26 @@ func appendRun(runs []Run, run Run) []Run {
 
 func (r Run) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Height), r.Venue), r.Mandates)
-	return wire.AppendUint(wire.AppendBool(r.Timing.AppendTiming(b), r.Cancelled), r.Count)
+	b = r.Timing.AppendTiming(b)
+	if r.Timing.HasClose() {
+		b = append(b, byte(r.Leg))
+	}
+	return wire.AppendUint(wire.AppendBool(b, r.Cancelled), r.Count)
 }
 
 func readRun(r *wire.Reader) Run {
-	return Run{
-		Height:    r.Uint(),
-		Venue:     protocol.Venue(r.UpTo(protocol.MaxVenues)),
-		Mandates:  r.Uint(),
-		Timing:    protocol.ReadTiming(r),
-		Cancelled: r.Bool(),
-		Count:     int(r.Uint32()),
+	run := Run{
+		Height:   r.Uint(),
+		Venue:    protocol.Venue(r.UpTo(protocol.MaxVenues)),
+		Mandates: r.Uint(),
+		Timing:   protocol.ReadTiming(r),
 	}
+	if run.Timing.HasClose() {
+		run.Leg = protocol.RepoLeg(r.UpTo(uint64(protocol.CloseLeg)))
+	}
+	run.Cancelled = r.Bool()
+	run.Count = int(r.Uint32())
+	return run
 }
 
 // Encode returns the chunk in about a dozen bytes for each obligation.

@@ -241,7 +241,7 @@ func (s *Shard) modificationsLeft(member protocol.Member) int64 {
 // alone, so that no shape waits for ever. Together they can pass the common half by one trade.
 func (s *Shard) roomForMarks(earlier, later *Row) bool {
 	fits := func(side *Row) bool {
-		return !side.Side.Marked() || s.modificationsLeft(side.sender()) >= int64(side.PartCount())
+		return !side.Side.Marked() || s.modificationsLeft(side.sender()) >= int64(side.changeableParts())
 	}
 	return fits(earlier) && fits(later)
 }
@@ -268,7 +268,7 @@ func (s *Shard) judgeModification(row *Row) sideRuling {
 	switch _, reached := s.reached(s.refOf(trade), side.From, side.Replaces); {
 	case !reached:
 		return refuseSide(protocol.FutureVersion)
-	case s.modificationsLeft(row.sender()) < int64(trade.PartCount()):
+	case s.modificationsLeft(row.sender()) < int64(trade.changeableParts()):
 		return refuseSide(protocol.ModificationLimit)
 	}
 	return sideRuling{answer: protocol.Answer{Cycle: s.Open()}, effect: modifyTrade, earlier: earlier}
@@ -283,10 +283,10 @@ func (s *Shard) modify(row, trade *Row, first Ref, filing *Filing) {
 	s.records.Put(modificationKey(first, saved.count()), saved.encode())
 	replaced := replacement{number: saved.count(), cycle: s.Open(), tag: tagOf(row.Side)}
 	s.records.Put(versionKey(first, row.Side.From, row.Side.Replaces), replaced.encode())
-	for part := range trade.PartCount() {
+	for part := range trade.changeableParts() {
 		m := Modification{Ref: PartRef(first, part), HeldBy: saved.HeldBy, UrgentBy: saved.UrgentBy, SettlementDate: trade.Timing.SettlementDate}
 		s.modified = append(s.modified, m)
 		filing.Modified = append(filing.Modified, m)
 	}
-	s.modifiedBy[row.sender()] += int64(trade.PartCount())
+	s.modifiedBy[row.sender()] += int64(trade.changeableParts())
 }

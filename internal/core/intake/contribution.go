@@ -31,6 +31,10 @@ func (b *savedBatch) add(row *Row) {
 	if run.Venue != 0 {
 		run.Mandates = b.mandates
 	}
+	if run.Timing.CloseMS != 0 {
+		b.addLegs(run)
+		return
+	}
 	b.runs = appendRun(b.runs, run)
 }
 

@@ -162,7 +162,7 @@ func (s *Shard) cancel(ref Ref, row *Row, signedIn uint32, filing *Filing) proto
 }
 
 func (s *Shard) saveCancellation(ref Ref, trade *Row, filing *Filing) {
-	parts := trade.PartCount()
+	parts := trade.changeableParts()
 	if ref.Cycle < s.Open() {
 		s.usage.cancelled.add(trade.Buyer, trade.Seller, int64(parts))
 	}

@@ -16,10 +16,10 @@ func lastingKey(row *Row) []byte {
 
 // lastDayIfLasting reports whether a trade that is saved now may be tried later than one without dates can be saved.
 func (s *Shard) lastDayIfLasting(row *Row) (lastDay protocol.Date, lasting bool) {
-	if !row.Timing.Dated() {
+	if !row.hasDates() {
 		return 0, false
 	}
-	lastDay = s.net.LastDayOf(row.Timing, s.net.Day(s.Open()))
+	lastDay = s.net.LastDayOf(row.Timing.OfPart(1), s.net.Day(s.Open())) // No open outlasts its close.
 	return lastDay, lastDay > row.TradeDate.AddDays(s.net.TradeDays)
 }
 
@@ -66,7 +66,7 @@ func tradeOfSide(side *Row, m protocol.Match) *Row {
 
 // keepSideIfLasting copies a side that is being acknowledged, if its trade has a copy. Its sender has no other row to send again.
 func (s *Shard) keepSideIfLasting(key sideKey, side *Row, answer protocol.Answer) {
-	if answer.Reason != protocol.OK || !side.Timing.Dated() {
+	if answer.Reason != protocol.OK || !side.hasDates() {
 		return
 	}
 	if _, lasting := s.records.Get(lastingKey(tradeOfSide(side, answer.Match))); lasting {

@@ -35,7 +35,7 @@ func (h Holder) compare(other Holder) int {
 	return cmp.Or(cmp.Compare(h.Shard, other.Shard), cmp.Compare(h.Venue, other.Venue), cmp.Compare(h.Member+1, other.Member+1))
 }
 
-// An OpenCount says what a cycle left open, of the dated obligations that were due by its day.
+// An OpenCount says what a cycle left open, of the dated obligations that were due by its day, and of all closes.
 type OpenCount struct {
 	Cycle uint64
 	Day   protocol.Date
@@ -102,18 +102,18 @@ func (b *openBound) sum() {
 	}
 }
 
-func (b *openBound) add(trade *Row, cycle uint64, today protocol.Date) {
+func (b *openBound) add(trade *Row, due protocol.Date, parts int64, cycle uint64, today protocol.Date) {
 	at := len(b.uncounted) - 1
-	for at >= 0 && b.uncounted[at].due != trade.Timing.SettlementDate {
+	for at >= 0 && b.uncounted[at].due != due {
 		at--
 	}
-	if at < 0 || b.uncounted[at].cycle != cycle && len(b.uncounted) < mostUncounted && trade.Timing.SettlementDate <= today {
+	if at < 0 || b.uncounted[at].cycle != cycle && len(b.uncounted) < mostUncounted && due <= today {
 		at = len(b.uncounted)
-		b.uncounted = append(b.uncounted, uncounted{due: trade.Timing.SettlementDate})
+		b.uncounted = append(b.uncounted, uncounted{due: due})
 	}
 	b.uncounted[at].cycle = cycle
-	b.uncounted[at].counts.of(trade.Venue).add(trade.Buyer, trade.Seller, int64(trade.PartCount()))
-	b.held.of(trade.Venue).add(trade.Buyer, trade.Seller, int64(trade.PartCount()))
+	b.uncounted[at].counts.of(trade.Venue).add(trade.Buyer, trade.Seller, parts)
+	b.held.of(trade.Venue).add(trade.Buyer, trade.Seller, parts)
 }
 
 // lower returns the lower bound, given a count of the cohorts and the same of held.

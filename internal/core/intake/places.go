@@ -118,31 +118,43 @@ func (p *places) freeBefore(day protocol.Date) {
 	}
 }
 
-func (s *Shard) needsPlace(t protocol.Timing) bool { return t.Dated() && s.net.HoldsTheMarket() }
+func (s *Shard) needsPlace(t protocol.Timing) bool {
+	return (t.Dated() || t.CloseMS != 0) && s.net.HoldsTheMarket()
+}
 
 // takePlaces is called for each trade that is saved.
 func (s *Shard) takePlaces(trade *Row) {
 	if !s.needsPlace(trade.Timing) {
 		return
 	}
+	if trade.Timing.Dated() {
+		s.takePlacesUntil(trade.Timing, trade, trade.changeableParts())
+	}
+	if trade.Timing.CloseMS != 0 { // The council counts a close also while it waits, so it is as if that were due at once.
+		s.takePlacesUntil(protocol.Timing{LastDay: trade.Timing.OfPart(1).LastDay}, trade, 1)
+	}
+}
+
+// takePlacesUntil takes those of some of a trade's obligations, which have these dates.
+func (s *Shard) takePlacesUntil(t protocol.Timing, trade *Row, parts int) {
 	p := &s.places
 	if s.net.FreesSettledPlaces() {
 		p.open.begin(p.cohorts, s.Open())
-		p.open.add(trade, s.Open(), s.net.Day(s.Open()))
+		p.open.add(trade, t.SettlementDate, int64(parts), s.Open(), s.net.Day(s.Open()))
 	}
-	c := p.find(endingOf(trade.Timing))
+	c := p.find(endingOf(t))
 	if c == nil {
-		p.cohorts = append(p.cohorts, cohort{ending: endingOf(trade.Timing), since: s.Open()})
+		p.cohorts = append(p.cohorts, cohort{ending: endingOf(t), since: s.Open()})
 		c = &p.cohorts[len(p.cohorts)-1]
 	}
-	c.until = max(c.until, s.net.LastDayOf(trade.Timing, s.net.Day(s.Open())))
-	p.count(c, trade.Venue, trade, trade.PartCount())
+	c.until = max(c.until, s.net.LastDayOf(t, s.net.Day(s.Open())))
+	p.count(c, trade.Venue, trade, parts)
 }
 
 // freePlaces is called for each trade that is cancelled, with its first cycle.
 func (s *Shard) freePlaces(trade *Row, first uint64) {
 	if c := s.places.find(endingOf(trade.Timing)); c != nil && c.since <= first {
-		s.places.count(c, trade.Venue, trade, -trade.PartCount())
+		s.places.count(c, trade.Venue, trade, -trade.changeableParts())
 	}
 }
 
@@ -172,7 +184,7 @@ func (s *Shard) venuePlacesLeft(venue protocol.Venue) int64 {
 // lacksPlaces reports whether a new trade must wait until places are given up.
 func (s *Shard) lacksPlaces(trade *Row) bool {
 	left := s.placesLeft(trade.Timing, trade.Venue, trade.Buyer, trade.Seller)
-	return min(left[0], left[1]) < int64(trade.PartCount())
+	return min(left[0], left[1]) < trade.placesNeeded()
 }
 
 // placesRunShort reports whether some dated trade of the largest shape may lack places.

@@ -99,7 +99,7 @@ func (s *Shard) heedProvisos(trade *Row, earlier *search) (_ protocol.Reason, he
 			continue
 		}
 		heldBy |= signer
-		if s.modificationsLeft(trade.member(signer)) < int64(trade.PartCount()) {
+		if s.modificationsLeft(trade.member(signer)) < int64(trade.changeableParts()) {
 			reason = protocol.ObligationLimit
 		}
 	}

@@ -214,7 +214,7 @@ func (r *Row) check(net *protocol.Network, scratch *protocol.Obligation) (reason
 	} else {
 		reason = protocol.CheckNumbered(r.TradeDate, r.TradeID, r.Buyer, r.Seller, r.Security, r.amounts())
 		if reason == protocol.OK {
-			reason = net.CheckKind(r.Timing.Kind, r.Venue != 0)
+			reason = net.CheckKind(&r.Timing, r.Venue != 0)
 		}
 	}
 	if reason != protocol.OK || r.Signatures == nil {

@@ -15,7 +15,12 @@ func PartRef(first Ref, index int) Ref {
 }
 
 // PartCount returns how many obligations the row's trade makes.
-func (r *Row) PartCount() int { return max(1, int(r.Shape)) }
+func (r *Row) PartCount() int {
+	if r.Timing.CloseMS != 0 {
+		return 2
+	}
+	return r.changeableParts()
+}
 
 // PartOf returns the place in the row's trade of its obligation with this index.
 func (r *Row) PartOf(index int) protocol.PartOf { return r.amounts().PartOf(index) }
@@ -23,6 +28,9 @@ func (r *Row) PartOf(index int) protocol.PartOf { return r.amounts().PartOf(inde
 // AppendParts appends the obligations that a checked row makes.
 func (r *Row) AppendParts(parts []netting.Obligation) []netting.Obligation {
 	whole := r.Whole()
+	if r.Timing.CloseMS != 0 {
+		return append(parts, whole, netting.Obligation{Buyer: r.Seller, Seller: r.Buyer, Security: r.Security, Quantity: whole.Quantity, Cash: int64(r.Timing.CloseCash)})
+	}
 	if r.Shape == 0 {
 		return append(parts, whole)
 	}

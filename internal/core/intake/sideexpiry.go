@@ -39,6 +39,9 @@ func (s *Shard) expiryOf(row *Row) int64 {
 	if row.Timing.AcceptByMS != 0 {
 		ms = min(ms, int64(row.Timing.AcceptByMS))
 	}
+	if row.Timing.CloseMS != 0 {
+		ms = min(ms, int64(row.Timing.CloseMS)-1)
+	}
 	return ms
 }
 

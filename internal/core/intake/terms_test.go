@@ -24,6 +24,9 @@ func eachTerm(t *testing.T, test func(t *testing.T, w *story.World, field string
 		t.Run(field.Name, func(t *testing.T) {
 			w := story.New(t)
 			first := w.NewTrade("ada", "bob", "GILT", 10, 100)
+			if strings.HasPrefix(field.Name, "Close") {
+				first = w.NewDatedTrade(protocol.Timing{CloseMS: uint64(first.TradeDate.AddDays(1).Midnight().UnixMilli()), CloseCash: 101}, "ada", "bob", "GILT", 10, 100)
+			}
 			second := first
 			switch value := reflect.ValueOf(&second.Terms).Elem().FieldByIndex(field.Index); {
 			case field.Type == reflect.TypeFor[protocol.Date]():

@@ -59,7 +59,7 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.StaleTradeDate
 	case row.TradeDate > latest && !s.cancelsEarly(row, latest):
 		return protocol.FutureTradeDate
-	case s.tooLate(row):
+	case s.tooLate(row), s.closesTooSoon(row):
 		return protocol.TooLate
 	case bundled && (s.mayBeTooLate(row) || s.overVenueLimit(row) || s.lacksPlaces(row)):
 		return protocol.VenueLimit

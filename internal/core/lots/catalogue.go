@@ -56,7 +56,7 @@ func differences(before, after []lot) (changes []lot) {
 		case old == nil:
 			changes = append(changes, *now)
 		case now == nil:
-			changes = append(changes, lot{page: old.page, due: old.due, written: old.written})
+			changes = append(changes, lot{page: old.page, due: old.due, repo: old.repo, written: old.written})
 		case old.count != now.count || !slices.Equal(old.marks, now.marks):
 			change, were := *now, old.marks.table()
 			change.marks = nil

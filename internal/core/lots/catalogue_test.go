@@ -43,7 +43,7 @@ func (k *keeper) play(t *testing.T, cycle uint64) ([]Row, int) {
 		return slices.Compact(refs)
 	}
 	var book drawnBook
-	s, _ := k.Draw(k.records, cycle, firstDay.AddDays(int(cycle)), Room{Total: 200, Signed: make([]int64, 2)}, &book)
+	s, _ := k.Draw(k.records, cycle, Moment{Day: firstDay.AddDays(int(cycle))}, Room{Total: 200, Signed: make([]int64, 2)}, &book)
 	s, _ = s.Withdraw(k.records, &Withdrawal{Cancelled: some(50)}, 0, func([]Row) {})
 	var modifications []intake.Modification
 	for _, ref := range some(dice.IntN(2000)) {

@@ -8,7 +8,6 @@ import (
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
-	"korvane.example/korvane/protocol"
 )
 
 // A Book is where a cycle gathers, in order of age, what earlier cycles have left open for it to try.
@@ -63,14 +62,14 @@ func (c *cohort) try(ages []uint32) {
 type draw struct {
 	records machine.Records
 	book    Book
-	day     protocol.Date
+	cutoff  Moment
 	cohorts []cohort
 }
 
-// Draw fills a cycle's book with all that is due on its day, or with as much as there is room for. It returns what stays
+// Draw fills a cycle's book with all that is due at its cut-off, or with as much as there is room for. It returns what stays
 // in lots, and how many of those are due. Its memory goes by what the cycle tries.
-func (s Set) Draw(records machine.Records, cycle uint64, day protocol.Date, room Room, book Book) (rest Set, deferred int) {
-	d := draw{records: records, book: book, day: day}
+func (s Set) Draw(records machine.Records, cycle uint64, cutoff Moment, room Room, book Book) (rest Set, deferred int) {
+	d := draw{records: records, book: book, cutoff: cutoff}
 	fallen := d.gather(s)
 	before := s.turns
 	s.turns = turns{}
@@ -111,7 +110,7 @@ func (d *draw) gather(s Set) (fallen int) {
 		d.cohorts = append(d.cohorts, c)
 	}
 	for _, g := range s.groups {
-		if g.firstDue > d.day {
+		if g.firstDue.After(d.cutoff) {
 			continue
 		}
 		for next < carried && d.book.RefAt(next).Cycle < g.cycle {
@@ -119,7 +118,7 @@ func (d *draw) gather(s Set) (fallen int) {
 		}
 		add(cohort{cycle: g.cycle, group: g})
 		for _, l := range g.unpack(d.records) {
-			if l.due <= d.day {
+			if !l.fallsDue().After(d.cutoff) {
 				fallen += int(l.count)
 			}
 		}
@@ -150,7 +149,7 @@ func (d *draw) tryAll(c *cohort) {
 		ages = append(ages, d.book.RowAt(carried).Age)
 	}
 	for _, l := range c.group.unpack(d.records) {
-		if l.due <= d.day {
+		if !l.fallsDue().After(d.cutoff) {
 			for r := range l.rows(l.read(d.records)) {
 				ages = append(ages, r.Age)
 			}
@@ -181,7 +180,7 @@ func (d *draw) take(c *cohort, lots []lot) []lot {
 	parallel.Stretches(len(lots), lotsPerCore, func(start, end int) {
 		for i := start; i < end; i++ {
 			l := &lots[i]
-			if l.due > d.day {
+			if l.fallsDue().After(d.cutoff) {
 				continue
 			}
 			l.remove(l.read(d.records), func(r *Row) bool {

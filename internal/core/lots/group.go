@@ -20,7 +20,8 @@ type group struct {
 	edits []edit
 	size  int
 	// These let a cycle pass over the group without a look at its lots.
-	firstDue     protocol.Date
+	firstDue     Moment
+	firstOver    int64 // the first cut-off at which any open is over
 	firstWritten uint64
 	lastPages    []intake.Ref // of each stretch, once all the lots have records
 }
@@ -54,7 +55,7 @@ func (c catalogue) groupOf(listed, lots []lot) *group {
 	if len(lots) == 0 {
 		return nil
 	}
-	g := &group{cycle: lots[0].page.Cycle, catalogue: c, firstDue: lots[0].due, firstWritten: lots[0].written}
+	g := &group{cycle: lots[0].page.Cycle, catalogue: c, firstDue: lots[0].fallsDue(), firstOver: lots[0].repo.until(), firstWritten: lots[0].written}
 	written := make([]lot, 0, len(lots))
 	var unwritten []lot
 	for i, l := range lots {
@@ -77,7 +78,10 @@ func (c catalogue) groupOf(listed, lots []lot) *group {
 
 func (g *group) count(l *lot) {
 	g.size += int(l.count)
-	g.firstDue = min(g.firstDue, l.due)
+	if g.firstDue.After(l.fallsDue()) {
+		g.firstDue = l.fallsDue()
+	}
+	g.firstOver = min(g.firstOver, l.repo.until())
 	g.firstWritten = min(g.firstWritten, l.written)
 }
 

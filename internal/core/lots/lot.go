@@ -30,6 +30,7 @@ type Row struct {
 	Ref   intake.Ref
 	Terms netting.Obligation
 	Told  Told
+	Repo  Repo
 	// Age is how many of its first cycle's obligations are older.
 	Age uint32
 	// Due and Last are the first and the last day that try it. Due is zero if it has no settlement date.
@@ -48,9 +49,10 @@ type Told struct {
 	HeldBy           protocol.Party
 }
 
-// A lot is obligations of one page that have one settlement date, in about 20 bytes each.
+// A lot is obligations of one page that have one settlement date and one [Repo], in about 20 bytes each.
 type lot struct {
 	page    intake.Ref
+	repo    Repo
 	due     protocol.Date
 	count   uint16 // without those that have left
 	written uint64 // the cycle whose commit puts its record
@@ -69,11 +71,15 @@ const (
 )
 
 func (l *lot) key() []byte {
-	return wire.AppendUint(l.page.Append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), Key), l.written)), l.due)
+	key := wire.AppendUint(l.page.Append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 40), Key), l.written)), l.due)
+	if l.repo != 0 {
+		key = wire.AppendUint(key, l.repo)
+	}
+	return key
 }
 
 func compareLots(a, b lot) int {
-	return cmp.Or(a.page.Compare(b.page), cmp.Compare(a.due, b.due), cmp.Compare(a.written, b.written))
+	return cmp.Or(a.page.Compare(b.page), cmp.Compare(a.due, b.due), cmp.Compare(a.repo, b.repo), cmp.Compare(a.written, b.written))
 }
 
 func (l *lot) add(r *Row) {
@@ -118,7 +124,7 @@ func (l *lot) read(records machine.Records) []byte {
 func (l *lot) rows(data []byte) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		table := l.marks.table()
-		row := Row{Ref: l.page, Due: l.due}
+		row := Row{Ref: l.page, Due: l.due, Repo: l.repo}
 		for r := wire.NewReader(data); r.Len() > 0; {
 			offset := uint32(r.UpTo(protocol.PagePositions - 1))
 			row.Ref.Index = l.page.Index + offset
@@ -143,7 +149,7 @@ func (l *lot) rows(data []byte) iter.Seq[*Row] {
 
 // rewritten returns the lot as a cycle writes it anew, without those that have left it.
 func (l *lot) rewritten(data []byte, cycle uint64) lot {
-	anew := lot{page: l.page, due: l.due, written: cycle, data: make([]byte, 0, len(data))}
+	anew := lot{page: l.page, due: l.due, repo: l.repo, written: cycle, data: make([]byte, 0, len(data))}
 	for r := range l.rows(data) {
 		anew.add(r)
 	}
@@ -177,12 +183,12 @@ type Writer struct {
 func (w *Writer) Add(r *Row) {
 	page := r.Ref.Page()
 	for i := len(w.lots) - 1; i >= 0 && w.lots[i].page == page; i-- {
-		if w.lots[i].due == r.Due {
+		if w.lots[i].due == r.Due && w.lots[i].repo == r.Repo {
 			w.lots[i].add(r)
 			return
 		}
 	}
-	l := lot{page: page, due: r.Due, written: w.Cycle}
+	l := lot{page: page, due: r.Due, repo: r.Repo, written: w.Cycle}
 	l.add(r)
 	w.lots = append(w.lots, l)
 }

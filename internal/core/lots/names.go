@@ -14,7 +14,7 @@ import (
 // A name begins with the lot's count, above these flags.
 const (
 	otherPage = 1 << iota
-	otherDue  // than the next number
+	otherDue  // than the next number, or another Repo
 	otherWritten
 	hasMarks
 	nameFlagBits = iota
@@ -70,14 +70,14 @@ func flagIf(set bool, flag uint64) uint64 {
 }
 
 func (l *lot) appendAfter(b []byte, before *lot) []byte {
-	flags := flagIf(l.page != before.page, otherPage) | flagIf(l.due != before.due+1, otherDue) |
+	flags := flagIf(l.page != before.page, otherPage) | flagIf(l.due != before.due+1 || l.repo != before.repo, otherDue) |
 		flagIf(l.written != before.written, otherWritten) | flagIf(len(l.marks) > 0, hasMarks)
 	b = wire.AppendUint(b, uint64(l.count)<<nameFlagBits|flags)
 	if flags&otherPage != 0 {
 		b = wire.AppendInt(wire.AppendUint(b, l.page.Shard), (int64(l.page.Index)-int64(before.page.Index))/protocol.PagePositions)
 	}
 	if flags&otherDue != 0 {
-		b = wire.AppendInt(b, int64(l.due)-int64(before.due))
+		b = l.appendDue(b, before)
 	}
 	if flags&otherWritten != 0 {
 		b = wire.AppendInt(b, int64(l.written-before.written))
@@ -97,7 +97,7 @@ func (l *lot) readAfter(r *wire.Reader) {
 		l.page.Index += uint32(r.Int() * protocol.PagePositions)
 	}
 	if head&otherDue != 0 {
-		l.due += protocol.Date(r.Int())
+		l.readDue(r)
 	} else {
 		l.due++
 	}

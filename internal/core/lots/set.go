@@ -177,7 +177,7 @@ func (s Set) DueBefore(records machine.Records, day protocol.Date) iter.Seq[*Row
 	return func(yield func(*Row) bool) {
 		var rows [protocol.PagePositions]Row
 		for _, g := range s.groups {
-			if g.firstDue >= day {
+			if g.firstDue.Day >= day {
 				continue
 			}
 			for lots := slices.DeleteFunc(g.unpack(records), func(l lot) bool { return l.due >= day }); len(lots) > 0; {

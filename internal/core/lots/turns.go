@@ -70,8 +70,8 @@ func (c lastCall) owes(ref intake.Ref, last protocol.Date) bool {
 
 // takeTurns chooses what a cycle tries. It returns how many it leaves, and how far it takes the turns. If it would leave none, it chooses nothing.
 func (d *draw) takeTurns(cycle uint64, whole Room, t turns) (deferred int, _ turns) {
-	if t.call.day != d.day {
-		t.call = lastCall{day: d.day, cycle: cycle}
+	if t.call.day != d.cutoff.Day {
+		t.call = lastCall{day: d.cutoff.Day, cycle: cycle}
 	}
 	room := places{Room: whole}
 	room.left[0] = slices.Clone(whole.Signed)
@@ -201,7 +201,7 @@ func (d *draw) claims(c *cohort) iter.Seq2[intake.Ref, claim] {
 				}
 			}
 			for ; len(lots) > 0 && lots[0].page == page; lots = lots[1:] {
-				if l := &lots[0]; l.due <= d.day {
+				if l := &lots[0]; !l.fallsDue().After(d.cutoff) {
 					for r := range l.rows(l.read(d.records)) {
 						note(r)
 					}

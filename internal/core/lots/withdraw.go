@@ -15,9 +15,10 @@ import (
 )
 
 // reasons has all for which an obligation may end in its lot. A list of endings has their indexes.
-var reasons = [1 << reasonBits]protocol.Reason{protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver}
+var reasons = [...]protocol.Reason{protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver, protocol.TermOver}
 
-const reasonBits = 3
+// In such a list, each index has the obligation's leg below it.
+const reasonBits = 3 + legBits
 
 // Bars says, by member, by asset and by venue, from which cycle it was last suspended or delisted, or zero. All are nil if none was.
 type Bars struct{ Members, Assets, Venues []uint64 }
@@ -43,6 +44,8 @@ type Withdrawal struct {
 	Bars      Bars
 	// Those also end whose last day is before this one.
 	LastBefore protocol.Date
+	// So do the opens whose closes are due at this cut-off. No bar ends a close.
+	Next Moment
 	// RewriteIn, unless it is zero, is the cycle that writes anew each lot that loses any. Version 1 does that.
 	RewriteIn uint64
 }
@@ -54,16 +57,25 @@ func (w *Withdrawal) reasonAmong(r *Row, cancelled []intake.Ref) protocol.Reason
 	if _, found := slices.BinarySearchFunc(cancelled, r.Ref, intake.Ref.Compare); found {
 		return protocol.Cancelled
 	}
-	reason := w.Bars.Reason(r.Ref.Cycle, r.Terms, r.Venue)
-	if reason == protocol.OK && r.Last < w.LastBefore {
+	switch bar := w.Bars.Reason(r.Ref.Cycle, r.Terms, r.Venue); {
+	case bar != protocol.OK && r.Repo.Leg() != protocol.CloseLeg:
+		return bar
+	case r.Last < w.LastBefore:
 		return protocol.LastDayOver
+	case r.Repo.OverAt(w.Next):
+		return protocol.TermOver
 	}
-	return reason
+	return protocol.OK
 }
 
-// reads reports whether lots of a settlement date must be read, though no cancellation names them.
-func (w *Withdrawal) reads(due protocol.Date) bool {
-	return w.Bars.Members != nil || due < w.LastBefore
+// reads reports whether lots must be read though no cancellation names them, given their settlement date and when their opens are over.
+func (w *Withdrawal) reads(due protocol.Date, over int64) bool {
+	return w.Bars.Members != nil || due < w.LastBefore || over <= w.Next.MS
+}
+
+// Touches reports whether a withdrawal may end any of the set's obligations.
+func (s Set) Touches(w *Withdrawal) bool {
+	return slices.ContainsFunc(s.groups, func(g *group) bool { return len(w.Cancelled) > 0 || w.reads(g.firstDue.Day, g.firstOver) })
 }
 
 type ending struct {
@@ -77,6 +89,8 @@ type ending struct {
 type Endings struct {
 	// Last is the obligation that Next last gave, and at first the shard's first of that cycle.
 	Last intake.Ref
+	// Leg says whether that is a leg of a repo.
+	Leg  protocol.RepoLeg
 	list []byte
 	// These are set if the list has not been kept.
 	group      *group
@@ -101,7 +115,8 @@ func (e *Endings) Next(below uint32) protocol.Reason {
 	}
 	e.Last.Index = index
 	e.list = e.list[size:]
-	return reasons[step%(1<<reasonBits)]
+	e.Leg = Repo(step).Leg()
+	return reasons[step%(1<<reasonBits)>>legBits]
 }
 
 // Withdraw returns the set without the obligations that end, and lists those in order. The set's length has them until its commit.
@@ -112,7 +127,7 @@ func (s Set) Withdraw(records machine.Records, w *Withdrawal, room int64, ended 
 	var mu sync.Mutex
 	parallel.Each(len(s.groups), func(index int) {
 		g := s.groups[index]
-		if !w.reads(g.firstDue) && len(ofCycle(w.Cancelled, itself, g.cycle)) == 0 {
+		if !w.reads(g.firstDue.Day, g.firstOver) && len(ofCycle(w.Cancelled, itself, g.cycle)) == 0 {
 			return
 		}
 		found := w.list(records, g.cycle, g.unpack(records), func(rows []Row) {
@@ -141,7 +156,7 @@ func (w *Withdrawal) list(records machine.Records, cycle uint64, lots []lot, tel
 	var list []ending
 	var rows []Row
 	w.remove(records, lots, func(r *Row, reason protocol.Reason) {
-		list = append(list, ending{index: r.Ref.Index, shard: r.Ref.Shard, reason: uint8(slices.Index(reasons[:], reason))})
+		list = append(list, ending{index: r.Ref.Index, shard: r.Ref.Shard, reason: uint8(slices.Index(reasons[:], reason))<<legBits | uint8(r.Repo.Leg())})
 		rows = append(rows, *r)
 		if len(rows) == protocol.PagePositions {
 			tell(rows)
@@ -157,7 +172,7 @@ func (w *Withdrawal) remove(records machine.Records, lots []lot, ended func(*Row
 	for i := range lots {
 		l := &lots[i]
 		cancelled := onPage(w.Cancelled, itself, l.page)
-		if !w.reads(l.due) && len(cancelled) == 0 {
+		if !w.reads(l.due, l.repo.until()) && len(cancelled) == 0 {
 			continue
 		}
 		data, before := l.read(records), l.count

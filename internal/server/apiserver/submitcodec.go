@@ -135,6 +135,12 @@ func setNumber(row *pb.Obligation, field protowire.Number, value uint64) bool {
 		row.FirstCycle = value
 	case 26:
 		row.Proviso = pb.Proviso(value)
+	case 28:
+		row.CloseMs = value
+	case 29:
+		row.CloseLastDay = uint32(value)
+	case 30:
+		row.CloseCash = value
 	default:
 		return false
 	}

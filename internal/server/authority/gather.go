@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/machine"
-	"korvane.example/korvane/protocol"
 )
 
 // beginAfter is how long after a commit the next tally takes in what is carried or falls due, if no chunk has
@@ -29,7 +29,7 @@ type gatherer struct {
 // A gathering is one cycle's tally, while the collectors add to it.
 type gathering struct {
 	cycle    uint64
-	day      protocol.Date
+	cutoff   lots.Moment
 	complete chan struct{}
 	// begin has the tally take in what earlier cycles left open, in the background, and begun is closed when it has.
 	begin func()
@@ -110,7 +110,7 @@ func (g *gatherer) run(ctx context.Context, c *collector) error {
 // Only the council's follower calls it.
 func (g *gatherer) follow(c *council.Council) *gathering {
 	previous := g.current.Load()
-	if previous != nil && previous.cycle == c.Settled()+1 && previous.day == c.Day() {
+	if previous != nil && previous.cycle == c.Settled()+1 && previous.cutoff == c.Cutoff() {
 		if log := c.MandateLog(); log.Taken() > previous.mandates {
 			previous.mandates = log.Taken()
 			go previous.change(func(t *council.Tally) { t.Learn(log) }) // The council must not wait for the collectors.
@@ -126,7 +126,7 @@ func (g *gatherer) follow(c *council.Council) *gathering {
 		return previous
 	}
 	next := &gathering{
-		cycle: c.Settled() + 1, day: c.Day(), tally: c.NewTally(), mandates: c.MandateLog().Taken(),
+		cycle: c.Settled() + 1, cutoff: c.Cutoff(), tally: c.NewTally(), mandates: c.MandateLog().Taken(),
 		begun: make(chan struct{}), complete: make(chan struct{}), replaced: make(chan struct{}), added: make(chan struct{}),
 		stirred: make(chan struct{}, 1),
 	}

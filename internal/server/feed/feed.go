@@ -215,6 +215,9 @@ func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, commit
 	net := f.source.Network()
 	stands := func(row *Row) bool {
 		c, cancelled := intake.CancellationOf(records, row.firstPart())
+		if cancelled && row.Leg() == protocol.CloseLeg { // It ends only with its open, which an earlier cycle may have settled.
+			return c.Batch > lastBatch || c.Cycle > row.Ref.Cycle
+		}
 		return !cancelled || c.Batch > lastBatch || c.Cycle > net.FirstCycleFrom(max(row.Ref.Cycle, settled+1), row.Timing.SettlementDate)
 	}
 

@@ -25,6 +25,17 @@ type Row struct {
 	BuyerReference, SellerReference string
 }
 
+// Leg says whether the obligation is the open of a repo, its close, or neither.
+func (r *Row) Leg() protocol.RepoLeg { return r.Timing.LegOf(r.Index()) }
+
+// turnIfClose gives the close of a repo its own timing in place of the trade's, and the references of its own buyer and seller.
+func (r *Row) turnIfClose() {
+	if r.Part == 2 && r.Timing.HasClose() {
+		r.Timing = r.Timing.OfPart(1)
+		r.BuyerReference, r.SellerReference = r.SellerReference, r.BuyerReference
+	}
+}
+
 // firstPart returns where the row's trade is saved.
 func (r *Row) firstPart() intake.Ref {
 	first := r.Ref
@@ -122,6 +133,7 @@ func eachSaved(net *protocol.Network, records machine.Records, filing intake.Fil
 		for part, terms := range parts {
 			row.Terms = terms
 			row.PartOf = o.PartOf(part)
+			row.turnIfClose()
 			visit(&row)
 			row.Ref.Index++
 		}
@@ -143,5 +155,6 @@ func lastingRow(o *intake.LastingObligation) Row {
 	if o.OneSided() {
 		row.noteReferences(&o.Row, o.EarlierReference)
 	}
+	row.turnIfClose()
 	return row
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -168,7 +169,7 @@ func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRe
 	if request.ExceptionsOnly {
 		read = (*feed.Feed).Exceptions
 	}
-	return s.page(ctx, request.Pass.GetMember(), request.Shard, request.ToCycle, func() (feed.Page, error) {
+	return s.page(ctx, request.Pass, request.Shard, request.ToCycle, func() (feed.Page, error) {
 		return s.read(ctx, d, func(f *feed.Feed) (feed.Page, error) {
 			return read(f, ctx, reader, toCursor(request.From), request.ToCycle)
 		})
@@ -181,7 +182,7 @@ func (s *feedService) GetUnsettled(ctx context.Context, request *pb.GetUnsettled
 		return nil, err
 	}
 	defer leave()
-	page, err := s.page(ctx, request.Pass.GetMember(), request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
+	page, err := s.page(ctx, request.Pass, request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
 		return s.read(ctx, d, func(f *feed.Feed) (feed.Page, error) {
 			return f.Unsettled(ctx, reader, toCursor(request.From), request.ToBatch)
 		})
@@ -237,14 +238,17 @@ func (s *feedService) inTurn(ctx context.Context, caller string, committed uint6
 }
 
 // page is inTurn for a page that is converted for its caller.
-func (s *feedService) page(ctx context.Context, caller string, shard uint32, committed uint64, read func() (feed.Page, error)) (_ *pb.GetOutcomesResponse, err error) {
-	response := new(pb.GetOutcomesResponse)
+func (s *feedService) page(ctx context.Context, authToken *pb.Pass, shard uint32, committed uint64, read func() (feed.Page, error)) (_ *pb.GetOutcomesResponse, err error) {
+	response, caller := new(pb.GetOutcomesResponse), authToken.GetMember()
 	response.Early, err = s.inTurn(ctx, caller, committed, read, func(page feed.Page) error {
 		apiserver.Name(ctx, apiserver.Counts{api.CycleMark: committed})
 		response.Next = &pb.Cursor{Cycle: page.Next.Cycle, FirstCycle: page.Next.First, Row: page.Next.Row}
 		response.Unlisted = page.Unlisted
 		if len(page.Outcomes) == 0 {
 			return nil
+		}
+		if !authToken.GetReadsRepos() && slices.ContainsFunc(page.Outcomes, func(o feed.Outcome) bool { return o.Timing.HasClose() }) {
+			return api.Error(protocol.IsARepo)
 		}
 		net := s.set.batchers[shard].network()
 		return s.turn(ctx, func() { response.Outcomes = outcomeMessages(net, caller, page.Outcomes) })
@@ -263,7 +267,7 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 			TradeDate: uint32(o.TradeDate), Buyer: net.MemberName(o.Terms.Buyer), Seller: net.MemberName(o.Terms.Seller), TradeId: o.TradeID, Venue: net.VenueName(o.Venue),
 			Isin: net.AssetName(o.Terms.Security), Quantity: uint64(o.Terms.Quantity), Cash: uint64(o.Terms.Cash),
 			SettlementDate: uint32(o.Timing.SettlementDate), LastDay: uint32(o.Timing.LastDay), AcceptByMs: o.Timing.AcceptByMS, MayHold: o.Timing.MayHold,
-			Kind: o.Timing.Kind.Name(),
+			Kind: o.Timing.Kind.Name(), CloseMs: o.Timing.CloseMS, CloseLastDay: uint32(o.Timing.CloseLastDay), CloseCash: o.Timing.CloseCash,
 		}
 		if o.Status != (outcome.Status{State: outcome.Settled, Cycle: o.Ref.Cycle}) {
 			m.Status = statusMessage(net, reader, o.Ref.Cycle, o.Status)
@@ -277,7 +281,7 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 			m.BuyerReference = o.BuyerReference
 			m.SellerReference = o.SellerReference
 		}
-		if o.Conditions != (intake.TradeConditions{}) { // The obligation is open, so its status is its own.
+		if o.Conditions != (intake.TradeConditions{}) && o.Leg() != protocol.CloseLeg { // The obligation is open, so its status is its own.
 			noteConditions(m.Status, new(api.ToIdentity(&obligations[i])).PartyOf(reader), o.Conditions)
 			m.OnHoldSince = o.Conditions.HeldSince
 		}

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
@@ -41,7 +42,7 @@ func TestOneMemberCannotHaveManyCyclesIndexedAtOnce(t *testing.T) {
 		s, slow := &feedService{set: &Set{verdicts: new(verdicts)}}, make(chan struct{})
 		var reading [2]atomic.Int32
 		ask := func(member protocol.Member) {
-			_, _ = s.page(t.Context(), cast.Members[member], 0, 0, func() (feed.Page, error) {
+			_, _ = s.page(t.Context(), &pb.Pass{Member: cast.Members[member]}, 0, 0, func() (feed.Page, error) {
 				reading[member].Add(1)
 				<-slow
 				return feed.Page{}, feed.ErrEarly

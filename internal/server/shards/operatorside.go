@@ -15,7 +15,7 @@ func sideForOperator(ctx context.Context, d *batcher, id protocol.SideID) (*pb.S
 	}
 	var found foundSide
 	d.shard.View(func(shard *intake.Shard) {
-		found = findSide(shard, &pb.GetSidesRequest{Pass: &pb.Pass{Member: id.Name(id.From)}, Shard: uint32(d.index)}, id)
+		found = findSide(shard, &pb.GetSidesRequest{Pass: &pb.Pass{Member: id.Name(id.From), ReadsRepos: true}, Shard: uint32(d.index)}, id)
 	})
 	return found.message(), nil
 }

@@ -109,6 +109,12 @@ func findSide(shard *intake.Shard, request *pb.GetSidesRequest, id protocol.Side
 		return foundSide{refusal: protocol.Malformed, particulars: "The side belongs to another shard."}
 	}
 	status := shard.FindSide(&id)
+	if !request.Pass.ReadsRepos {
+		if status.Terms.HasClose() {
+			return foundSide{refusal: protocol.IsARepo}
+		}
+		status.Differs = status.Differs.ToldTo(status.Terms.Timing)
+	}
 	if reader != id.From {
 		status.Tolerance = 0
 	}

@@ -175,7 +175,7 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, settled uint64, reques
 	// The search for conditions is as long as the parties like, so it takes the reader's turn at the cores, and not the shard's lock.
 	apiserver.Map(s.ReadCores, authToken.Member, open, func(some []int) []struct{} {
 		for _, i := range some {
-			if found[i].saved && !ended(outcomes[i]) {
+			if found[i].saved && !ended(outcomes[i][:max(1, found[i].terms.Shape)]) { // Nothing reaches the close of a repo.
 				statuses[rows[i]].CancellationRequestedBy = pb.Party(found[i].cancelledBy)
 				id := &identities[rows[i]]
 				buyer, _ := v.net.Member(id.Buyer)
@@ -195,14 +195,21 @@ func ended(parts []outcome.Status) bool {
 
 // addOutcomes finds what had become of each part of the saved trades that have no outcomes yet.
 func (s *Service) addOutcomes(ctx context.Context, caller string, settled uint64, found []finding, outcomes [][]outcome.Status) error {
+	var trades []int
+	for i := range found {
+		if found[i].saved && outcomes[i] == nil {
+			trades = append(trades, i)
+			outcomes[i] = make([]outcome.Status, found[i].terms.PartCount())
+		}
+	}
 	for _, dated := range []bool{false, true} {
-		var trades []int
 		var refs []intake.Ref
-		for i := range found {
-			if f := &found[i]; f.saved && outcomes[i] == nil && f.terms.Dated() == dated {
-				trades = append(trades, i)
-				for part := range f.terms.PartCount() {
+		var into []*outcome.Status
+		for _, i := range trades {
+			for part := range outcomes[i] {
+				if f := &found[i]; f.terms.OfPart(part).Dated() == dated {
 					refs = append(refs, intake.PartRef(f.first, part))
+					into = append(into, &outcomes[i][part])
 				}
 			}
 		}
@@ -216,9 +223,8 @@ func (s *Service) addOutcomes(ctx context.Context, caller string, settled uint64
 		if err != nil {
 			return err
 		}
-		for _, i := range trades {
-			outcomes[i] = list[:found[i].terms.PartCount()]
-			list = list[len(outcomes[i]):]
+		for i, status := range into {
+			*status = list[i]
 		}
 	}
 	return nil
@@ -246,7 +252,7 @@ func (f *finding) message(net *protocol.Network, request *pb.GetStatusRequest, p
 // tradeStatusMessage is statusMessage for a trade, given the status of each of its obligations.
 // A shaped trade has no outcome of its own, even when all its parts have the same.
 func tradeStatusMessage(net *protocol.Network, reader string, trade savedTrade, statuses []outcome.Status) *pb.Status {
-	if trade.terms.Shape == 0 {
+	if trade.terms.PartCount() == 1 {
 		return statusMessage(net, reader, trade.first.Cycle, statuses[0])
 	}
 	m := &pb.Status{State: pb.Status_STATE_SHAPED, FirstCycle: trade.first.Cycle}
@@ -255,7 +261,7 @@ func tradeStatusMessage(net *protocol.Network, reader string, trade savedTrade, 
 		if status.Refusal != nil {
 			status.Refusal.Message = "" // Sixteen sentences for each of 4,096 trades would be 20 MB.
 		}
-		m.Parts = append(m.Parts, &pb.PartStatus{Quantity: part.Quantity, Cash: part.Cash, Status: status})
+		m.Parts = append(m.Parts, &pb.PartStatus{Quantity: part.Quantity, Cash: part.Cash, CloseMs: part.CloseMS, Status: status})
 	}
 	return m
 }
@@ -275,7 +281,13 @@ func find(shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) findin
 	}
 	if !saved {
 		sides, differ := shard.WaitingUnder(id)
+		if differ&protocol.TermCloseMS != 0 && !authToken.ReadsRepos {
+			differ = differ.ToldTo(protocol.Timing{})
+		}
 		return finding{sides: sides, differ: differ}
+	}
+	if row.Timing.HasClose() && !authToken.ReadsRepos {
+		return finding{refusal: protocol.IsARepo}
 	}
 	trade := savedTrade{first: first, terms: row.Terms(net), matched: row.OneSided()}
 	if reader := id.PartyOf(authToken.Member); reader != 0 && trade.matched && net.TellsOwnReferences() {
@@ -307,6 +319,9 @@ func statusMessage(net *protocol.Network, reader string, first uint64, status ou
 		m.Refusal = api.Refusal(protocol.Shortfall, fmt.Sprintf("In cycle %d, %s.", status.Cycle, api.DescribeShortfall(m.Shortfall)))
 	} else {
 		m.Refusal = api.Refusal(status.Reason, "")
+	}
+	if status.Paused() {
+		m.Refusal.Message = "This is not a rejection: the close of a repo is not tried while a party is suspended or its security is delisted. It stays due until its last day."
 	}
 	if status.Queued() {
 		m.Refusal.Message = "This is not a rejection: after an outage, the trade waits until both parties' mandates have room. Do not book it again."
@@ -344,7 +359,7 @@ func (s *Service) FindObligation(ctx context.Context, request *pb.FindObligation
 	var told [2]*pb.Status
 	settled := s.set.verdicts.settled()
 	for i, party := range []string{id.Buyer, id.Seller} {
-		if err := s.lookUp(ctx, d, settled, &pb.GetStatusRequest{Pass: &pb.Pass{Member: party}}, []protocol.Identity{id}, []int{0}, told[i:]); err != nil {
+		if err := s.lookUp(ctx, d, settled, &pb.GetStatusRequest{Pass: &pb.Pass{Member: party, ReadsRepos: true}}, []protocol.Identity{id}, []int{0}, told[i:]); err != nil {
 			return nil, fromWorker(err)
 		}
 	}

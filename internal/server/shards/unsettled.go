@@ -16,8 +16,8 @@ import (
 const (
 	// UnsettledTimeout ends the reading of one page for another process.
 	UnsettledTimeout = 20 * time.Second
-	// MaxUnsettledBytes allows each obligation of a page twelve numbers of the longest encoding.
-	MaxUnsettledBytes = 12 * binary.MaxVarintLen64 * api.MaxRows
+	// MaxUnsettledBytes allows each obligation of a page thirteen numbers of the longest encoding.
+	MaxUnsettledBytes = 13 * binary.MaxVarintLen64 * api.MaxRows
 )
 
 // An UnsettledRequest asks for a page of [feed.Feed.Unsettled], as a council process needs it to work out a member's funding.
@@ -91,9 +91,13 @@ func (r Feeds) Unsettled(ctx context.Context, q UnsettledRequest) (data []byte, 
 }
 
 func appendUnsettled(o feed.Outcome, b []byte) []byte {
+	var closeMS uint64
+	if o.Leg() == protocol.CloseLeg {
+		closeMS = o.Timing.CloseMS
+	}
 	return council.Unsettled{
 		Terms: o.Terms, Venue: o.Venue, FirstCycle: o.Ref.Cycle, Dated: o.Timing.Dated(), SettlementDate: o.Timing.SettlementDate,
-		HeldBy: o.Conditions.HeldBy, HeldSince: o.Conditions.HeldSince, Queued: o.Status.Queued(),
+		HeldBy: o.Conditions.HeldBy, HeldSince: o.Conditions.HeldSince, Queued: o.Status.Queued(), CloseMS: closeMS,
 	}.Append(b)
 }
 

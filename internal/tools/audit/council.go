@@ -385,21 +385,26 @@ func (c *councilAudit) addUp(a *attempt) error {
 	c.outages.rescheduled = false
 	c.findAwaited(exceptions)
 	var requeued uint64 // At most so many were tried on lent room, and failed.
+	repos := repoBook{dates: &c.dates, latest: c.Network()}
 	outcome := func(d due) error {
 		status, changed := takeStatus(exceptions, &d)
+		asSale, err := repos.take(&d, status)
+		if err != nil {
+			return fmt.Errorf("%s %w", describeRef(d.ref), err)
+		}
 		d.heldBy &^= c.dates.rules.HoldsEndingIn(c.cycle, d.buyer, d.seller)
 		if heldBy, modified := holders[d.ref]; modified {
 			d.heldBy = heldBy
 		}
 		// Version 1 must count those that wait against its limits.
-		waits := status.State == outcome.Waiting && c.dates.day < d.timing.SettlementDate && c.dates.rules.TakesTurns()
+		waits := status.State == outcome.Waiting && c.dates.early(&d) && c.dates.rules.TakesTurns()
 		if (waits || d.deferred && d.lastDay >= c.dates.nextDay) && !changed && !cancelled[d.ref] {
 			c.countForMandates(&d, status, false, false)
 			carried = append(carried, d)
 			return nil
 		}
 		unjudged := d.ref.Cycle == c.cycle || d.queued
-		if err := cmp.Or(c.dates.checkTurn(&d, status, changed), c.dates.take(&d, status), checkHold(d.heldBy, status), c.tries.take(&d, status), c.checkOutages(&d, status, judgedIn > c.cycle)); err != nil {
+		if err := cmp.Or(c.dates.checkTurn(&d, asSale, changed), c.dates.take(&d, asSale), checkHold(d.heldBy, status), c.tries.take(&d, asSale), c.checkOutages(&d, asSale, judgedIn > c.cycle)); err != nil {
 			return fmt.Errorf("%s %w", describeRef(d.ref), err)
 		}
 		isOld := d.ref.Cycle < c.cycle
@@ -412,11 +417,12 @@ func (c *councilAudit) addUp(a *attempt) error {
 			page.Exceptions = append(page.Exceptions, protocol.Exception{
 				Offset: uint16(d.ref.Index - page.First.Index), Carried: !status.Final(), Reason: status.Reason,
 			})
-			if d.queued {
+			if d.queued || status.Paused() {
 				page.Exceptions[len(page.Exceptions)-1].Reason = protocol.OK
 			}
 		}
-		if status.Reason == protocol.NettingBudget || status.State == outcome.Carried && status.ShortfallAmount.Amount == 0 && status.HeldBy == 0 && !d.queued {
+		if status.Reason == protocol.NettingBudget || asSale.Reason == protocol.NettingBudget ||
+			status.State == outcome.Carried && status.ShortfallAmount.Amount == 0 && status.HeldBy == 0 && !d.queued && !status.Paused() {
 			overBudget++
 			if !spent(cost, d.buyer) || !spent(cost, d.seller) {
 				return fmt.Errorf("%s is excluded by netting's budget, which its parties had not spent", describeRef(d.ref))
@@ -431,7 +437,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 			return fmt.Errorf("%s is rejected as over a mandate, and is carried or from no venue", describeRef(d.ref))
 		case cancelled[d.ref] && status.State != outcome.Rejected:
 			return fmt.Errorf("%s was cancelled in time, and is not rejected", describeRef(d.ref))
-		case !cancelled[d.ref] && status.Reason == protocol.Cancelled:
+		case !cancelled[d.ref] && status.Reason == protocol.Cancelled && !repos.followsCancellation(&d):
 			return fmt.Errorf("%s is rejected as cancelled, and was not", describeRef(d.ref))
 		case status.State == outcome.Settled:
 			sums.settle(d.trade)
@@ -459,7 +465,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	if err := cmp.Or(c.allowances.close(c.outages, c.limits.ranges(c.Network(), judgedIn)), c.limits.close(c.Network(), c.cycle, judgedIn)); err != nil {
 		return err
 	}
-	if err := c.noteBudget(cost, min(max(overBudget, cost.Excluded), overBudget+requeued)); err != nil {
+	if err := c.noteBudget(cost, min(max(overBudget, cost.Excluded), overBudget+requeued+repos.doubtful)); err != nil {
 		return err
 	}
 	if others := slices.Concat(exceptions...); len(others) > 0 {

@@ -17,7 +17,9 @@ type dateBook struct {
 	rules        *protocol.Network // the cycle's
 	cycle        uint64
 	day, nextDay protocol.Date
-	turns        turnBook
+	// These are the cut-offs of the cycle and of the next, in Unix milliseconds.
+	cutoffMS, nextMS int64
+	turns            turnBook
 	// open counts the dated obligations that the cycle leaves open, and grown has the parties to the new ones.
 	open  map[datedParty]int64
 	grown map[datedParty]bool
@@ -69,6 +71,8 @@ func (b *dateBook) begin(net *protocol.Network, cycle uint64) {
 		b.placedFrom = cycle
 	}
 	*b = dateBook{placedFrom: b.placedFrom, rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turns: b.turns}
+	b.cutoffMS = rules.Cutoff(cycle).UnixMilli()
+	b.nextMS = next.UnixMilli()
 }
 
 // take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.
@@ -87,8 +91,8 @@ func (b *dateBook) take(d *due, status outcome.Status) error {
 		}
 	}
 	d.told = status
-	failed := failedForGood(status) || status.Reason == protocol.LastDayOver
-	switch early, ends := b.day < d.timing.SettlementDate, d.lastDay < b.nextDay; {
+	failed := failedForGood(status) || status.Reason == protocol.LastDayOver || status.Reason == protocol.CloseFailed
+	switch early, ends := b.early(d), d.lastDay < b.nextDay; {
 	case early && (failed || status.State == outcome.Settled || status.State == outcome.Carried && !status.Queued()):
 		return errors.New("is tried before its settlement date")
 	case d.lastDay < b.day && status.State == outcome.Settled && b.rules.TakesTurns():

@@ -25,6 +25,7 @@ type trade struct {
 	quantity, cash int64
 	venue          protocol.Venue  // in whose bundle it came, or zero
 	timing         protocol.Timing // without the time for acceptance and the kind
+	leg            protocol.RepoLeg
 }
 
 // A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle, and
@@ -144,15 +145,13 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			return fmt.Errorf("%s is acknowledged for a cycle that closes after its time for acceptance", describe(o))
 		case o.Kind != protocol.Sale && (o.Venue != "" || !net.ForCycle(s.cycle, nil).TakesKinds()):
 			return fmt.Errorf("%s is acknowledged with the kind %s, which needs version 4 and both parties' signatures", describe(o), o.Kind)
+		case o.HasClose() && (o.Venue != "" || !net.ForCycle(s.cycle, nil).TakesCloses()):
+			return fmt.Errorf("%s is acknowledged with a close, which needs version 4 and both parties' signatures", describe(o))
 		case o.FromVenue() && !s.mandates.covers(o):
 			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)
 		case o.FromVenue() && (s.mandateEnded(o.Buyer, o.Venue) || s.mandateEnded(o.Seller, o.Venue)):
 			return fmt.Errorf("%s is acknowledged under a mandate that ended with its member's key", describe(o))
 		default:
-			parts := o.Parts()
-			if !addsUp(parts, o.Terms) {
-				return fmt.Errorf("%s is acknowledged, and its parts do not add up to its terms", describe(o))
-			}
 			t := trade{timing: o.Timing}
 			t.timing.AcceptByMS = 0
 			t.timing.Kind = protocol.Sale
@@ -167,19 +166,19 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			value := append(wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index), o.Shape)
 			value = wire.AppendUint(wire.AppendBool(value, t.timing.MayHold), t.timing.SettlementDate)
 			s.records.Put(key, wire.AppendUint(value, hashOfTerms(o.Terms)))
-			for _, part := range parts {
-				t.quantity = int64(part.Quantity)
-				t.cash = int64(part.Cash)
-				s.saved++
-				s.open.trades = append(s.open.trades, t)
+			trades, whole := obligationsOf(s.open.trades, t, &o.Terms)
+			if !whole {
+				return fmt.Errorf("%s is acknowledged, and its parts do not add up to its terms", describe(o))
 			}
+			s.saved += uint64(len(trades) - len(s.open.trades))
+			s.open.trades = trades
 			if !matched {
 				if err := s.heedProvisos(o, ref); err != nil {
 					return err
 				}
 			}
 		}
-		for part := 0; o.Cancel && part < o.PartCount(); part++ {
+		for part := 0; o.Cancel && part < max(1, int(o.Shape)); part++ { // It does not name the close of a repo.
 			s.open.cancelled = append(s.open.cancelled, intake.PartRef(ref, part))
 		}
 	}
@@ -266,7 +265,7 @@ func tradesIn(chunk intake.Chunk) iter.Seq2[int, trade] {
 		for _, run := range chunk.Runs {
 			for end := i + run.Count; i < end; i++ {
 				o := &chunk.Terms[i]
-				if !yield(i, trade{buyer: o.Buyer, seller: o.Seller, security: o.Security, quantity: o.Quantity, cash: o.Cash, venue: run.Venue, timing: run.Timing}) {
+				if !yield(i, trade{buyer: o.Buyer, seller: o.Seller, security: o.Security, quantity: o.Quantity, cash: o.Cash, venue: run.Venue, timing: run.Timing, leg: run.Leg}) {
 					return
 				}
 			}

@@ -37,7 +37,7 @@ func (b *dateBook) dealTurns(open []due) {
 	var excess []*due
 	for i := range open {
 		d := &open[i]
-		if !d.timing.Dated() || d.timing.SettlementDate > b.day || d.queued {
+		if !d.timing.Dated() || b.early(d) || d.queued {
 			continue
 		}
 		d.deferred = false
@@ -94,7 +94,7 @@ func (b *dateBook) checkTurn(d *due, status outcome.Status, changed bool) error 
 		return nil
 	}
 	switch status.Reason {
-	case protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver:
+	case protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver, protocol.TermOver, protocol.OpenRejected:
 		return nil
 	}
 	return errors.New("is tried or ended, though it has no turn in this cycle")

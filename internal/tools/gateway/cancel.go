@@ -24,7 +24,7 @@ func (g *Gateway) planCancel(f *form, m *gw.Target) plan {
 func (g *Gateway) readRequestToCancel(t target) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
 		f := &finding{target: t, number: e.Number}
-		if !waitsForOther(e) || g.look(ctx, []*finding{f}) != nil || !f.saved() || f.trade.Final() || g.hasAskedToCancel(f) {
+		if !waitsForOther(e) || g.look(ctx, []*finding{f}) != nil || !f.saved() || f.trade.PastChange() || g.hasAskedToCancel(f) {
 			return nil
 		}
 		return result(store.Unknown, protocol.OK, "The network no longer shows the request, as after a new key. Send the same again.")

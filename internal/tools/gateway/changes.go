@@ -43,7 +43,7 @@ func (g *Gateway) barChange(t target, mayHaveActed func(*finding) bool) sender {
 			return ofError(err)
 		case f.forgotten():
 			return f.shows()
-		case f.saved() && f.trade.Final():
+		case f.saved() && f.trade.PastChange():
 			return tooLate(f.trade.Status)
 		case mayHaveActed(f):
 			return result(refused, overtaken, "It is not sent, but what it asks for is in force already.")
@@ -53,6 +53,9 @@ func (g *Gateway) barChange(t target, mayHaveActed func(*finding) bool) sender {
 }
 
 func tooLate(s client.Status) *gw.Result {
+	if s.IsRepo() {
+		return result(refused, alreadyEnded, fmt.Sprintf("The repo's open is %s, and nothing can hold or cancel a close.", s.Parts[0].State))
+	}
 	return result(refused, alreadyEnded, fmt.Sprintf("The trade has ended: it is %s.", s.State))
 }
 

@@ -94,16 +94,26 @@ func (f *form) obligation(t *gw.Trade) protocol.Obligation {
 	o.SettlementDate = f.date("settlementDate", t.SettlementDate)
 	o.LastDay = f.date("lastDay", t.LastDay)
 	o.MayHold = t.MayHold
-	if t.AcceptBy != "" {
-		by, err := time.Parse(time.RFC3339, t.AcceptBy)
-		f.require(err == nil && by.UnixMilli() > 0, "acceptBy", "must be a time such as 2027-01-31T17:00:00Z")
-		o.AcceptByMS = uint64(by.UnixMilli())
-	}
+	o.AcceptByMS = f.moment("acceptBy", t.AcceptBy)
+	f.closeOf(t, &o.Timing)
 	f.require(t.Shape <= protocol.MaxParts, "shape", "must be at most 16")
+	if t.Shape > 1 && !o.Divisible() {
+		f.check(protocol.BadShape)
+	}
 	if t.Shape > 1 && o.Quantity > 0 && f.err == nil {
 		o.Terms = o.Shaped(int(t.Shape))
 	}
 	return o
+}
+
+// moment returns a time in Unix milliseconds, or 0 for an empty text.
+func (f *form) moment(field, text string) uint64 {
+	if text == "" {
+		return 0
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	f.require(err == nil && t.UnixMilli() > 0, field, "must be a time such as 2027-01-31T17:00:00Z")
+	return uint64(t.UnixMilli())
 }
 
 // hasUnknownFields finds what a binary message says that this release would otherwise ignore.
@@ -163,5 +173,6 @@ func tradeOf(net *protocol.Network, id protocol.Identity, t protocol.Terms) *gw.
 	if t.AcceptByMS != 0 {
 		m.AcceptBy = timeText(time.UnixMilli(int64(t.AcceptByMS)))
 	}
+	tellClose(net, t.Timing, m)
 	return m
 }

@@ -223,6 +223,9 @@ func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request)
 	o, parts := g.outcomeOf(found), found.trade.Parts
 	if parts != nil && !slices.ContainsFunc(parts, func(p client.PartStatus) bool { return p.State != client.Rejected }) {
 		o.Status = parts[len(parts)-1].Status
+		if found.trade.IsRepo() {
+			o.Status = parts[0].Status // That says why.
+		}
 	}
 	if o.State == client.Rejected {
 		return http.StatusOK, s.AdviseOutcome(w, o, time.Time{})
@@ -361,11 +364,15 @@ func (g *Gateway) adviseTrade(ctx context.Context, w io.Writer, s *statement.Sta
 	if parts := found.trade.Parts; parts != nil || part != "" {
 		number, _ := strconv.Atoi(part) // What is no number gives 0.
 		if number < 1 || number > len(parts) {
-			return refuse(protocol.NoSuchPart, "Give part just for a shaped trade. This one has %d parts.", len(parts))
+			return refuse(protocol.NoSuchPart, "Give part just for a shaped trade or a repo. This one has %d parts.", len(parts))
 		}
 		o.Status = parts[number-1].Status
 		o.Terms = found.trade.Terms.Parts()[number-1]
 		o.PartOf = found.trade.Terms.PartOf(number - 1)
+	}
+	if o.Leg() == protocol.CloseLeg {
+		o.Identity = o.ForLeg(protocol.CloseLeg)
+		o.BuyerReference, o.SellerReference = o.SellerReference, o.BuyerReference
 	}
 	if !o.Final() {
 		// A status is as of the cycle that last changed it, and this is about the present.

@@ -198,7 +198,7 @@ func (m *marking) triesOn(tx *store.Tx, t *tradeChanges, orders []*order) []stor
 
 // past reports whether a row that names a version can no longer change what becomes of the trade.
 func (t *tradeChanges) past(version uint64) bool {
-	return version < t.status.Own.Version || t.status.Final()
+	return version < t.status.Own.Version || t.status.PastChange()
 }
 
 func (t *tradeChanges) modification(try store.Try) modification {
@@ -247,7 +247,7 @@ func (m *marking) unasked(t *tradeChanges, tries []store.Try, orders []*order) (
 	}
 	for _, try := range tries {
 		row := t.modification(try)
-		if t.past(try.Version) && (own[try.Entry] || try.Version >= since && !t.status.Final()) && !m.answers[row].Answered {
+		if t.past(try.Version) && (own[try.Entry] || try.Version >= since && !t.status.PastChange()) && !m.answers[row].Answered {
 			rows = append(rows, row)
 		}
 	}
@@ -265,7 +265,7 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 	effective, pending := map[uint64]client.Answer{}, map[uint64]bool{} // by entry
 	ours := map[uint64]bool{}                                           // by version
 	for _, try := range tries {
-		if a := m.answers[t.modification(try)]; a.Saved() && (!t.status.Final() || a.Cycle <= lastCycle(t.status)) {
+		if a := m.answers[t.modification(try)]; a.Saved() && (!t.status.PastChange() || a.Cycle <= lastCycle(t.status)) {
 			effective[try.Entry] = a
 			ours[try.Version] = true
 		}
@@ -287,7 +287,7 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 		case done:
 			o.result = ofAnswer(a, nil)
 			continue
-		case t.status.Final():
+		case t.status.PastChange():
 			o.result = tooLate(t.status)
 			if !o.fresh {
 				o.result.Advice += " A try from before an upgrade of the gateway may have taken effect."
@@ -333,8 +333,11 @@ func (n *names) outrunByOwnRelease(t *tradeChanges, o *order, version uint64, tr
 	})
 }
 
-// lastCycle returns the cycle in which a trade ended.
+// lastCycle returns the cycle in which a trade ended, or the open of a repo.
 func lastCycle(s client.Status) uint64 {
+	if s.IsRepo() {
+		return s.Parts[0].Cycle
+	}
 	for _, part := range s.Parts {
 		s.Cycle = max(s.Cycle, part.Cycle)
 	}

@@ -83,9 +83,17 @@ func (g *Gateway) ofTrade(id protocol.Identity, terms protocol.Terms, s client.S
 	if s.State == client.Waiting {
 		why = append(why, "it waits for its settlement date")
 	}
+	if s.Paused() {
+		why = append(why, "it is not tried while a party is suspended or its security is delisted")
+	}
 	m.Why = clauses(why...)
 	for i, part := range s.Parts {
-		p := g.ofTrade(id, protocol.Terms{ISIN: terms.ISIN, Quantity: part.Quantity, Cash: part.Cash, Timing: protocol.Timing{Kind: terms.Kind}}, part.Status)
+		timing, leg := protocol.Timing{Kind: terms.Kind}, terms.LegOf(i)
+		if leg != protocol.NoLeg {
+			timing = terms.OfPart(i)
+		}
+		p := g.ofTrade(id.ForLeg(leg), protocol.Terms{ISIN: terms.ISIN, Quantity: part.Quantity, Cash: part.Cash, Timing: timing}, part.Status)
+		p.Leg = leg.String()
 		p.Part = uint32(i + 1)
 		m.Parts = append(m.Parts, p)
 	}
@@ -101,6 +109,9 @@ func (g *Gateway) limitsOfHold(terms protocol.Terms, s client.Status, committed 
 	var late string
 	if cut := net.Due(g.now()); cut > committed && cut >= s.FirstCycle && terms.SettlementDate <= protocol.DateOf(net.Cutoff(cut)) {
 		late = fmt.Sprintf("but cycle %d is not yet decided, and can still settle it if the hold came after that cut-off", max(committed+1, s.FirstCycle))
+	}
+	if terms.HasClose() {
+		late = clauses(late, "it is rejected with its close if it is held until that is due")
 	}
 	if last := cmp.Or(s.TriedUntil, terms.LastDay); last != 0 {
 		return clauses(late, "it is rejected if it is held beyond "+dateText(last))
@@ -118,6 +129,7 @@ func (g *Gateway) ofOutcomes(ctx context.Context, outcomes []client.Outcome) (al
 		m := g.ofTrade(o.Identity, o.Terms, o.Status)
 		own, other := g.referencesOf(&o)
 		m.Part = uint32(o.PartOf.Part)
+		m.Leg = o.Leg().String()
 		m.Reference = *own
 		m.CounterpartyReference = *other
 		all = append(all, m)
@@ -138,7 +150,7 @@ func (g *Gateway) nameOutcomes(ctx context.Context, outcomes []client.Outcome) e
 		n, claimants := g.names(tx), map[protocol.Identity][]*order{}
 		for _, o := range outcomes {
 			if o.BuyerReference == "" && o.SellerReference == "" {
-				claimants[o.Identity] = those(n.claimants(o.Identity), func(m *order) bool { return !ended(&m.entry) })
+				claimants[o.Trade()] = those(n.claimants(o.Trade()), func(m *order) bool { return !ended(&m.entry) })
 			}
 		}
 		return claimants
@@ -155,7 +167,7 @@ func (g *Gateway) nameOutcomes(ctx context.Context, outcomes []client.Outcome) e
 	}
 	for i := range outcomes {
 		o := &outcomes[i]
-		if owner := ownerOf(client.Trade{Terms: wholeTerms(o, claimants[o.Identity])}, claimants[o.Identity], sides); owner != nil {
+		if owner := ownerOf(client.Trade{Terms: wholeTerms(o, claimants[o.Trade()])}, claimants[o.Trade()], sides); owner != nil {
 			own, _ := g.referencesOf(o)
 			*own = owner.entry.Reference
 		}
@@ -167,7 +179,7 @@ func (g *Gateway) nameOutcomes(ctx context.Context, outcomes []client.Outcome) e
 func wholeTerms(o *client.Outcome, claimants []*order) protocol.Terms {
 	for _, m := range claimants {
 		whole, i := m.row.Terms, int(o.PartOf.Part)-1
-		if i >= 0 && i < int(whole.Shape) && whole.PartOf(i) == o.PartOf && whole.Parts()[i] == o.Terms {
+		if i >= 0 && i < whole.PartCount() && whole.PartOf(i) == o.PartOf && whole.Parts()[i] == o.Terms {
 			return whole
 		}
 	}
@@ -226,7 +238,7 @@ func (g *Gateway) ListCancellationRequests(ctx context.Context, request *gw.List
 		if len(response.Trades) > limit {
 			break
 		}
-		if !shaped[o.Identity] {
+		if !shaped[o.Identity] && o.Leg() != protocol.CloseLeg {
 			if o.PartOf.Part != 0 {
 				shaped[o.Identity] = true
 			}

@@ -95,7 +95,7 @@ func (g *Gateway) missing(ctx context.Context, orders []*order) (lost []*order, 
 		over := f.forgotten() || f.side.State == client.Withdrawn || f.side.State == client.Expired || f.maker != nil && f.maker.row == nil
 		switch {
 		case over, o.row != nil && f.shows().GetOutcome() == saved && !ended(&o.entry):
-		case o.target != nil && f.saved() && (f.trade.Final() || o.cancels && g.hasAskedToCancel(f) || !o.cancels && *o.mark.in(&f.trade.Own) == o.on):
+		case o.target != nil && f.saved() && (f.trade.PastChange() || o.cancels && g.hasAskedToCancel(f) || !o.cancels && *o.mark.in(&f.trade.Own) == o.on):
 		case o.cancels && corrected:
 		case o.mark != 0:
 			marks = append(marks, o)

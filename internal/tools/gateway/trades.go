@@ -45,7 +45,7 @@ func (g *Gateway) planTrade(f *form, reference string, t *gw.Trade) plan {
 
 func (f *form) planRow(o *protocol.Obligation, hold bool) plan {
 	worth := f.worth(o.ISIN, o.Quantity)
-	worth.Cash = sum(o.Cash, o.Side.Tolerance)
+	worth.Cash = max(sum(o.Cash, o.Side.Tolerance), o.CloseCash) // Of a repo, each party gives the cash of one leg and the bonds of the other.
 	return plan{worth: worth, hold: hold, markable: o.IsSide(), row: o}
 }
 
@@ -132,7 +132,7 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 			if found[i].saved() {
 				held = found[i].trade.Own.Hold
 			}
-			if held != o.entry.Hold && !found[i].trade.Final() {
+			if held != o.entry.Hold && !found[i].trade.PastChange() {
 				o.result.Advice = "The network had this side already, and NOT on hold. Cancel it, or hold it once it has matched."
 				if held {
 					o.result.Advice = "The network had this side already, and on hold."

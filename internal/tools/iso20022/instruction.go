@@ -168,10 +168,14 @@ func (r *reading) instruction(root *node) {
 		o.TradeID = id
 	}
 	receives := r.oneOf(r.require(root, "SttlmTpAndAddtlParams/SctiesMvmntTp", "OTHR"), "OTHR", "RECE", "DELI") == "RECE"
-	r.kind(root)
+	closing := closeIn(root)
+	r.kind(root, receives, closing != nil)
 	r.oneOf(root.find("SttlmTpAndAddtlParams/RcncltnInd"), "OTHR", "false", "0")
 	r.oneOf(root.find("TradDtls/MtchgSts/Cd"), "OTHR", "NMAT")
 	r.terms(root, receives)
+	if closing != nil {
+		r.closing(root, closing)
+	}
 	r.conditions(r.require(root, "SttlmParams", "SETR"))
 	o.Side.From = protocol.SellerParty
 	o.Seller = r.Member
@@ -183,7 +187,7 @@ func (r *reading) instruction(root *node) {
 	r.note(root, descriptive...)
 
 	switch reason := r.Network.CheckOneSided(o); {
-	case reason == protocol.OK:
+	case reason == protocol.OK, r.refuseClose(closing, reason):
 	case reason != protocol.BadID: // Every other term has had its own check.
 		r.refuse(root.find("TradDtls/SttlmDt"), "DDAT", "%s: it must be the trade date, or up to %d days later", reason, protocol.MaxDays)
 	case r.Network.CheckSideID(&protocol.SideID{From: o.Side.From, Reference: o.Side.Reference}) == protocol.BadID:

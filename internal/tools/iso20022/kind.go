@@ -17,12 +17,17 @@ var (
 )
 
 // kind reads whether the instruction is a sale, a free delivery or a payment alone. The network is told nothing more of its type.
-func (r *reading) kind(root *node) {
+func (r *reading) kind(root *node, receives, closes bool) {
 	payment := r.require(root, "SttlmTpAndAddtlParams/Pmt", "OTHR")
 	free := r.oneOf(payment, "OTHR", "APMT", "FREE") == "FREE"
 	parameters := r.require(root, "SttlmParams", "SETR")
 	own, code := parameters.find("SctiesTxTp/Prtry"), parameters.find("SctiesTxTp/Cd")
+	if !closes {
+		r.refuseLoneLeg(code)
+	}
 	switch {
+	case closes && own == nil:
+		r.financingKind(parameters, free, receives)
 	case free:
 		r.Side.Kind = protocol.FreeDelivery
 		r.oneOf(r.require(parameters, "SctiesTxTp/Cd", "SETR"), "SETR", freeTypes...)
@@ -35,10 +40,10 @@ func (r *reading) kind(root *node) {
 	default:
 		r.oneOf(r.require(parameters, "SctiesTxTp/Cd", "SETR"), "SETR", "TRAD")
 	}
-	if code != nil && code.take() != "TRAD" {
+	if code != nil && !closes && code.take() != "TRAD" {
 		r.Noted = append(r.Noted, code.path())
 	}
-	if reason := r.Network.CheckKind(r.Side.Kind, false); reason != protocol.OK {
+	if reason := r.Network.CheckKind(&r.Side.Timing, false); reason != protocol.OK {
 		r.refuse(payment, "OTHR", "%s: the network settles only trades against payment until protocol version 4", reason)
 	}
 }

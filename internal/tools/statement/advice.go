@@ -101,7 +101,7 @@ func (s *Statement) AdviseSide(w io.Writer, status client.SideStatus, now client
 		tree("TxDtls", t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
 			s.intendedDate(o), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
 		supplement("Side", leaf("Reference", status.Reference), when(o.TradeID != "", leaf("TradeId", o.TradeID)), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
-			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), when(o.Kind != protocol.Sale, leaf("Kind", o.Kind.String()))))
+			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), when(o.Kind != protocol.Sale, leaf("Kind", o.Kind.String())), s.closeOf(o.Timing)))
 }
 
 var matched = tree("MtchgSts/Mtchd")

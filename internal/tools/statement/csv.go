@@ -38,6 +38,7 @@ func OutcomeRow(o *client.Outcome) []string {
 	if p := o.PartOf; p.Part > 0 {
 		partOf = []string{number(uint64(p.Part)), number(uint64(p.Parts)), number(p.TradeQuantity), number(p.TradeCash)}
 	}
+	partOf[0] = cmp.Or(o.Leg().String(), partOf[0])
 	return append([]string{
 		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), textfile.Inert(o.TradeID), textfile.Inert(o.Buyer), textfile.Inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
 		number(o.FirstCycle), string(o.Reason), textfile.Inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, obligationReference(o), o.Next.String(),

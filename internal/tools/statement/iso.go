@@ -26,7 +26,7 @@ const (
 // issuer is who issues the proprietary ids and codes.
 const issuer = iso20022.Service
 
-const standardSpace, supplementSpace = "urn:iso:std:iso:20022:tech:xsd:", "urn:korvane:statement:1"
+const standardSpace, supplementSpace = "urn:iso:std:iso:20022:tech:xsd:", iso20022.SupplementSpace
 
 // An element is one of XML. The zero element stands for one that is left out.
 type element struct {
@@ -141,7 +141,7 @@ func obligationReference(o *client.Outcome) string {
 	if o.PartOf.Part == 0 {
 		return Reference(&o.Identity)
 	}
-	return fmt.Sprintf("%s-%02d", Reference(&o.Identity), o.PartOf.Part)
+	return fmt.Sprintf("%s-%02d", Reference(new(o.Trade())), o.PartOf.Part)
 }
 
 // fits reports whether a name can stand, unchanged, in a field of so many characters.

@@ -50,14 +50,14 @@ func (s *Statement) trade(o *client.Outcome) trade {
 	return trade{
 		ownID: ownID(reference), reference: leaf("MktInfrstrctrTxId", obligationReference(o)),
 		commonID: when(o.TradeID != "" && fits(o.TradeID, 35), leaf("CmonId", o.TradeID)),
-		pool:     when(o.PartOf.Part > 0, leaf("PoolId", Reference(&o.Identity))),
+		pool:     when(o.PartOf.Part > 0, leaf("PoolId", Reference(new(o.Trade())))),
 		date:     leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: securityID(o.ISIN),
 		account: leaf("SfkpgAcct/Id", accountID(s.Source.Name())), direction: direction(o.Buyer == s.Source.Name()),
-		payment: paymentType(o.Kind.HasCash()), kind: transactionType(o.Kind),
+		payment: paymentType(o.Kind.HasCash()), kind: s.transactionType(o),
 		deliverer: s.party("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: s.party("RcvgSttlmPties/Pty1/Id", o.Buyer),
 		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
 			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle)), s.partOf(o), when(o.Venue != "", leaf("Venue", o.Venue)),
-			when(reference != "", leaf("Reference", reference)), when(o.Kind != protocol.Sale, leaf("Kind", o.Kind.String()))),
+			when(reference != "", leaf("Reference", reference)), when(o.Kind != protocol.Sale, leaf("Kind", o.Kind.String())), s.closeOf(o.Timing)),
 	}
 }
 
@@ -70,11 +70,23 @@ func paymentType(paid bool) element {
 }
 
 // transactionType gives a payment alone a code of the service's own, since the network is not told what it is for.
-func transactionType(kind protocol.TradeKind) element {
-	if kind == protocol.PaymentAlone {
+// Both legs of a repo or of a loan of bonds have the code that says which party the member is.
+func (s *Statement) transactionType(o *client.Outcome) element {
+	if o.HasClose() && o.Kind.HasQuantity() {
+		return leaf("SttlmParams/SctiesTxTp/Cd", iso20022.FinancingCode(o.Kind, new(o.Trade()).PartyOf(s.Source.Name())))
+	}
+	if o.Kind == protocol.PaymentAlone {
 		return tree("SttlmParams/SctiesTxTp/Prtry", leaf("Id", iso20022.PaymentAlone), leaf("Issr", issuer))
 	}
 	return leaf("SttlmParams/SctiesTxTp/Cd", "TRAD")
+}
+
+// closeOf is what a supplement says of a repo's close.
+func (s *Statement) closeOf(t protocol.Timing) element {
+	if !t.HasClose() {
+		return element{}
+	}
+	return tree("Close", leaf("Time", timestamp(t.CloseTime())), s.money("Cash", t.CloseCash), leaf("LastDay", midnight(t.OfPart(1).LastDay).Format(time.DateOnly)))
 }
 
 // partOf is what a supplement says of the whole trade, if the obligation is only a part of it.
@@ -129,7 +141,7 @@ func (s *Statement) intendedDate(o *client.Outcome) element {
 func (s *Statement) status(o *client.Outcome) element {
 	short, why := o.Shortfall, string(o.Reason)
 	if short.Member != "" {
-		why = s.describeShortfall(short)
+		why = s.describeShortfall(short, o.Reason)
 	}
 	path, code := "PrcgSts/Canc/Rsn", "CANS"
 	switch own, cash := short.Member == s.Source.Name(), short.Asset == protocol.CashName; {
@@ -171,13 +183,16 @@ func (s *Statement) status(o *client.Outcome) element {
 const maxReason = 210
 
 // describeShortfall gives the member and the security by their ids in the message, if their names are too long together.
-func (s *Statement) describeShortfall(short client.Shortfall) string {
+func (s *Statement) describeShortfall(short client.Shortfall, why protocol.Reason) string {
+	if why != protocol.CloseFailed {
+		why = protocol.Shortfall
+	}
 	words := func() string {
 		amount := fmt.Sprintf("%d units of %s", short.ShortfallAmount, short.Asset)
 		if short.Asset == protocol.CashName {
 			amount = s.Network.Currency.Format(short.ShortfallAmount)
 		}
-		return fmt.Sprintf("%s: %s", protocol.Shortfall, short.Describe(amount))
+		return fmt.Sprintf("%s: %s", why, short.Describe(amount))
 	}
 	if utf8.RuneCountInString(words()) > maxReason {
 		short.Member = accountID(short.Member)

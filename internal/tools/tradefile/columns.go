@@ -29,6 +29,11 @@ const (
 	AcceptBy
 	MayHold
 	TradeKind
+	CloseAt
+	CloseLastDay
+	CloseCash
+	closeMS
+	closeDate
 	acceptByMS
 	currency
 	// Only a file of sides has these three.
@@ -45,7 +50,8 @@ const (
 
 var names = [columns]string{
 	"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue",
-	"settlement_date", "last_day", "accept_by", "may_hold", "kind", "accept_by_ms", "currency", "reference", "tolerance", "hold", "part", "parts", "trade_quantity", "trade_cash",
+	"settlement_date", "last_day", "accept_by", "may_hold", "kind", "close_at", "close_last_day", "close_cash", "close_ms", "close_date",
+	"accept_by_ms", "currency", "reference", "tolerance", "hold", "part", "parts", "trade_quantity", "trade_cash",
 }
 
 // ColumnNames lists every column that some file may have.
@@ -56,6 +62,7 @@ func ColumnNames() []string { return slices.Clone(names[:]) }
 var columnNamed = func() map[string]Column {
 	named := map[string]Column{
 		"valuedate": SettlementDate, "settledate": SettlementDate, "settlementday": SettlementDate, "intendedsettlementdate": SettlementDate,
+		"repurchasedate": closeDate, "closingdate": closeDate, "closetime": CloseAt,
 		"tradekind": TradeKind, "qty": Quantity, "ccy": currency, "ref": Reference, "ourref": Reference, "ourreference": Reference,
 	}
 	for c, name := range names {

@@ -56,13 +56,13 @@ func (e *openEnd) judge() (whole, cut bool) {
 		return true, false
 	case ISIN:
 		whole = len(e.text) >= len("XS0000000009")
-	case acceptByMS:
+	case acceptByMS, closeMS:
 		whole = len(e.text) >= len("1800000000000")
-	case TradeDate, SettlementDate, LastDay:
+	case TradeDate, SettlementDate, LastDay, closeDate, CloseLastDay:
 		_, noLonger := parseDate(e.text + "0")
 		_, noLater := parseDate(e.text + "1")
 		whole = noLonger != nil && noLater != nil
-	case AcceptBy:
+	case AcceptBy, CloseAt:
 		_, noLonger := parseTime(e.text + "00")
 		whole = noLonger != nil
 	default:

@@ -164,7 +164,8 @@ func (f *File) parseHeader(header []string, line int, outcomes bool) error {
 		case name == "", f.options.ignores(name), f.options.ignoresNumber(i + 1), outcomes && slices.Contains(outcomeNotes, textfile.Fold(name)):
 		case !known, !f.options.Kind.takes(c) && (c < part || !outcomes):
 			unknown = append(unknown, fmt.Sprintf("column %d (%.80q)", i+1, name))
-		case f.fields[c] > 0, c == AcceptBy && f.fields[acceptByMS] > 0, c == acceptByMS && f.fields[AcceptBy] > 0:
+		case f.fields[c] > 0, c == AcceptBy && f.fields[acceptByMS] > 0, c == acceptByMS && f.fields[AcceptBy] > 0,
+			c == CloseAt && f.fields[closeMS] > 0, c == closeMS && f.fields[CloseAt] > 0:
 			return fmt.Errorf("%s, line %d, column %d: %s is there twice", f.Name, line, i+1, names[c])
 		default:
 			f.fields[c] = i + 1
@@ -266,7 +267,7 @@ func (f *File) readCells(r cellReader, cells []string) *cellReader {
 		r.Kind = kindOfSaved(r.Terms)
 		r.KindInferred = r.Kind != protocol.Sale
 	}
-	r.takeWhole(r.partOf)
+	r.takeWhole(r.partOf, r.leg)
 	return &r
 }
 
@@ -278,6 +279,7 @@ type cellReader struct {
 	currency          string
 
 	partOf  protocol.PartOf
+	leg     protocol.RepoLeg
 	written IDs
 	tidied  bool // some id or name is not its cell
 }
@@ -296,6 +298,16 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 		r.AcceptByMS, err = parseTime(text)
 	case acceptByMS:
 		r.AcceptByMS, err = parseAmount(orZero(text), "Unix milliseconds")
+	case CloseAt:
+		r.CloseMS, err = parseTime(text)
+	case closeMS:
+		r.CloseMS, err = parseAmount(orZero(text), "Unix milliseconds")
+	case closeDate:
+		err = r.setCloseDate(text)
+	case CloseLastDay:
+		r.CloseLastDay, err = parseDate(orZero(text))
+	case CloseCash:
+		r.CloseCash, err = r.parseTerm(Cash, orZero(text), minorUnits)
 	case TradeID:
 		r.TradeID, r.written.TradeID, err = r.parseID(cell)
 	case Reference:
@@ -321,7 +333,7 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 	case Shape:
 		r.Shape, err = parseShape(text)
 	case part:
-		r.partOf.Part, err = parseShape(text)
+		err = r.setPart(text)
 	case parts:
 		r.partOf.Parts, err = parseShape(text)
 	case TradeKind:

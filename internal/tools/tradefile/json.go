@@ -61,9 +61,9 @@ func (f *File) parseObject(row *Row, line []byte) error {
 			if !strings.EqualFold(value, `"`+f.options.Currency+`"`) {
 				err = fmt.Errorf("this network settles only %s, and not %.80s", f.options.Currency, value)
 			}
-		case known && (c == Cash || c == Quantity) && textfile.Rounded(textfile.Expand(strings.Trim(value, `"`), false)):
+		case known && (c == Cash || c == CloseCash || c == Quantity) && textfile.Rounded(textfile.Expand(strings.Trim(value, `"`), false)):
 			err = fmt.Errorf("%s %.80s may have been rounded: write all its digits", names[c], value)
-		case known && (c == Cash || c == Quantity || c == Tolerance) && strings.Contains(value, "."):
+		case known && (c == Cash || c == CloseCash || c == Quantity || c == Tolerance) && strings.Contains(value, "."):
 			// The API's decoder would take 9950.00 for 9950.
 			err = fmt.Errorf("%s %.80s has a point, which may mark major units or thousands: write only digits, and cash in minor units", names[c], value)
 		case known && c == TradeKind:
@@ -94,7 +94,7 @@ func (f *File) parseObject(row *Row, line []byte) error {
 		return err
 	}
 	row.Obligation = api.ToObligation(&m)
-	row.takeWhole(partOf)
+	row.takeWhole(partOf, row.LegOf(partOf.Index()))
 	return nil
 }
 

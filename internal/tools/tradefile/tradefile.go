@@ -105,13 +105,16 @@ func (r *Row) Signed() bool {
 func (r *Row) Denies(c Column) bool { return r.denied&(1<<c) != 0 }
 
 // takeWhole makes the outcome of a part, if it is one, stand for its trade.
-func (r *Row) takeWhole(p protocol.PartOf) {
+func (r *Row) takeWhole(p protocol.PartOf, leg protocol.RepoLeg) {
 	if p.Parts != 0 {
 		r.OfPart = true
 		r.Part = p.Part
 		r.Shape = p.Parts
 		r.Quantity = p.TradeQuantity
 		r.Cash = p.TradeCash
+	}
+	if p.Parts != 0 && leg != protocol.NoLeg {
+		r.takeRepo(leg)
 	}
 }
 
@@ -123,6 +126,11 @@ func (f *File) Errorf(row *Row, c Column, format string, args ...any) error {
 	where := f.Name
 	if row.Line > 0 {
 		where += fmt.Sprintf(", line %d", row.Line)
+	}
+	for _, other := range []Column{closeMS, closeDate} {
+		if c == CloseAt && !f.Has(c) && f.Has(other) {
+			c = other
+		}
 	}
 	if f.fields[c] > 0 {
 		where += fmt.Sprintf(", column %d (%s)", f.fields[c], names[c])
@@ -148,6 +156,12 @@ func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason
 		return Cash
 	case reason == protocol.UnknownVenue:
 		return Venue
+	case reason == protocol.BadCloseTime, (reason == protocol.BadKind || reason == protocol.KindNotInForce) && o.Kind == protocol.Sale:
+		return CloseAt
+	case reason == protocol.BadCloseLastDay:
+		return CloseLastDay
+	case reason == protocol.BadCloseCash:
+		return CloseCash
 	case reason == protocol.BadKind, reason == protocol.KindNotInForce:
 		return TradeKind
 	case reason == protocol.BadShape:

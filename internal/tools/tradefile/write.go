@@ -41,7 +41,9 @@ func (f *File) Write(out io.Writer) error {
 	}
 	w := csv.NewWriter(out)
 	width := Shape // The last columns are written only if some row needs them.
-	if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Kind != protocol.Sale }) {
+	if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.HasClose() }) {
+		width = CloseCash + 1
+	} else if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Kind != protocol.Sale }) {
 		width = TradeKind + 1
 	} else if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Timing != protocol.Timing{} }) {
 		width = MayHold + 1
@@ -58,6 +60,7 @@ func (f *File) Write(out io.Writer) error {
 			o.ISIN, fmt.Sprint(o.Quantity), fmt.Sprint(o.Cash),
 			fmt.Sprint(o.Cancel), encode(given(&o.BuyerSignature)), encode(given(&o.SellerSignature)), fmt.Sprint(o.Shape), textfile.Inert(o.Venue),
 			fmt.Sprint(o.SettlementDate), fmt.Sprint(o.LastDay), formatTime(o.AcceptByMS), fmt.Sprint(o.MayHold), o.Kind.String(),
+			formatTime(o.CloseMS), fmt.Sprint(o.CloseLastDay), fmt.Sprint(o.CloseCash),
 		}[:width])
 	}
 	w.Flush()

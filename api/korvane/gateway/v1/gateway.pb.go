@@ -347,7 +347,15 @@ type Trade struct {
 	CounterpartySignature []byte `protobuf:"bytes,16,opt,name=counterparty_signature,json=counterpartySignature,proto3" json:"counterparty_signature,omitempty"`
 	// Empty or "sale" for a sale. With "free" the seller delivers, and cash is empty or zero. With "payment" the buyer
 	// pays, quantity is 0, and isin is the security that the payment concerns. A venue can send neither.
-	Kind          string `protobuf:"bytes,17,opt,name=kind,proto3" json:"kind,omitempty"`
+	Kind string `protobuf:"bytes,17,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Either makes the trade a repo, or with a kind a loan of bonds or of cash. The quantity goes back, for close_cash, from the start
+	// of that day in UTC, or from the first cut-off at that time or later. Answers have both. A repo has no shape, and no venue.
+	CloseDate string `protobuf:"bytes,18,opt,name=close_date,json=closeDate,proto3" json:"close_date,omitempty"`
+	CloseAt   string `protobuf:"bytes,19,opt,name=close_at,json=closeAt,proto3" json:"close_at,omitempty"`
+	// What the seller pays at the close, written like cash. A loan of bonds has none.
+	CloseCash string `protobuf:"bytes,20,opt,name=close_cash,json=closeCash,proto3" json:"close_cash,omitempty"`
+	// The last day on which a failing close is tried. It is 30 days after the close's own, unless this is earlier.
+	CloseLastDay  string `protobuf:"bytes,21,opt,name=close_last_day,json=closeLastDay,proto3" json:"close_last_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +505,34 @@ func (x *Trade) GetCounterpartySignature() []byte {
 func (x *Trade) GetKind() string {
 	if x != nil {
 		return x.Kind
+	}
+	return ""
+}
+
+func (x *Trade) GetCloseDate() string {
+	if x != nil {
+		return x.CloseDate
+	}
+	return ""
+}
+
+func (x *Trade) GetCloseAt() string {
+	if x != nil {
+		return x.CloseAt
+	}
+	return ""
+}
+
+func (x *Trade) GetCloseCash() string {
+	if x != nil {
+		return x.CloseCash
+	}
+	return ""
+}
+
+func (x *Trade) GetCloseLastDay() string {
+	if x != nil {
+		return x.CloseLastDay
 	}
 	return ""
 }
@@ -1012,8 +1048,11 @@ type Status struct {
 	OnHoldBy string `protobuf:"bytes,8,opt,name=on_hold_by,json=onHoldBy,proto3" json:"on_hold_by,omitempty"`
 	Urgent   bool   `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Its number from 1, if it is a part of a shaped trade.
-	Part          uint32    `protobuf:"varint,10,opt,name=part,proto3" json:"part,omitempty"`
-	Parts         []*Status `protobuf:"bytes,11,rep,name=parts,proto3" json:"parts,omitempty"`
+	Part uint32 `protobuf:"varint,10,opt,name=part,proto3" json:"part,omitempty"`
+	// The parts of a shaped trade, or the open and the close of a repo, whose own state is also shaped.
+	Parts []*Status `protobuf:"bytes,11,rep,name=parts,proto3" json:"parts,omitempty"`
+	// open or close, if it is a leg of a repo. In a close the buyer is whoever pays, so the parties have changed places.
+	Leg           string `protobuf:"bytes,12,opt,name=leg,proto3" json:"leg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1162,13 @@ func (x *Status) GetParts() []*Status {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Status) GetLeg() string {
+	if x != nil {
+		return x.Leg
+	}
+	return ""
 }
 
 type InstructRequest struct {
@@ -3575,7 +3621,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\tguarantee\x18\r \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\tguarantee\x125\n" +
 	"\x04draw\x18\x0e \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x04draw\x12R\n" +
 	"\x13release_reservation\x18\x0f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x12releaseReservationB\x06\n" +
-	"\x04kind\"\xd8\x03\n" +
+	"\x04kind\"\xd7\x04\n" +
 	"\x05Trade\x12\x1d\n" +
 	"\n" +
 	"trade_date\x18\x01 \x01(\tR\ttradeDate\x12\x14\n" +
@@ -3595,7 +3641,13 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\ttolerance\x18\x0e \x01(\tR\ttolerance\x12\x12\n" +
 	"\x04hold\x18\x0f \x01(\bR\x04hold\x125\n" +
 	"\x16counterparty_signature\x18\x10 \x01(\fR\x15counterpartySignature\x12\x12\n" +
-	"\x04kind\x18\x11 \x01(\tR\x04kind\"\xa4\x01\n" +
+	"\x04kind\x18\x11 \x01(\tR\x04kind\x12\x1d\n" +
+	"\n" +
+	"close_date\x18\x12 \x01(\tR\tcloseDate\x12\x19\n" +
+	"\bclose_at\x18\x13 \x01(\tR\acloseAt\x12\x1d\n" +
+	"\n" +
+	"close_cash\x18\x14 \x01(\tR\tcloseCash\x12$\n" +
+	"\x0eclose_last_day\x18\x15 \x01(\tR\fcloseLastDay\"\xa4\x01\n" +
 	"\x06Target\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x1d\n" +
 	"\n" +
@@ -3636,7 +3688,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"decided_by\x18\x04 \x01(\tR\tdecidedBy\x122\n" +
 	"\x06result\x18\x05 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\x12\x17\n" +
-	"\aon_hold\x18\x06 \x01(\bR\x06onHold\"\xe0\x02\n" +
+	"\aon_hold\x18\x06 \x01(\bR\x06onHold\"\xf2\x02\n" +
 	"\x06Status\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x125\n" +
 	"\x16counterparty_reference\x18\x02 \x01(\tR\x15counterpartyReference\x12/\n" +
@@ -3650,7 +3702,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06urgent\x18\t \x01(\bR\x06urgent\x12\x12\n" +
 	"\x04part\x18\n" +
 	" \x01(\rR\x04part\x120\n" +
-	"\x05parts\x18\v \x03(\v2\x1a.korvane.gateway.v1.StatusR\x05parts\"V\n" +
+	"\x05parts\x18\v \x03(\v2\x1a.korvane.gateway.v1.StatusR\x05parts\x12\x10\n" +
+	"\x03leg\x18\f \x01(\tR\x03leg\"V\n" +
 	"\x0fInstructRequest\x12C\n" +
 	"\finstructions\x18\x01 \x03(\v2\x1f.korvane.gateway.v1.InstructionR\finstructions\"H\n" +
 	"\x10InstructResponse\x124\n" +

@@ -27,7 +27,7 @@ const (
 type Status struct {
 	State  State
 	Cycle  uint64          // in which it settled, was rejected, or was last left out; of a dated one, that last changed it
-	Reason protocol.Reason // why it was rejected, or is queued
+	Reason protocol.Reason // why it was rejected, or is queued or paused
 	// ShortfallAmount says who lacked how much of what, if it is carried, or rejected for a shortfall. The
 	// amount gives away a balance, so only that member may be told it. It is zero if only netting's budget
 	// left the obligation out, or if it was held.
@@ -45,6 +45,11 @@ type Status struct {
 
 // Queued reports whether the obligation is carried until its mandates have room. It has a shortfall only if it was tried on lent room.
 func (s Status) Queued() bool { return s.State == Carried && s.Reason == protocol.OverMandate }
+
+// Paused reports whether the obligation is the close of a repo, and is carried untried during a suspension or a delisting.
+func (s Status) Paused() bool {
+	return s.State == Carried && (s.Reason == protocol.MemberSuspended || s.Reason == protocol.SecurityDelisted)
+}
 
 // Final reports whether the obligation is settled or rejected.
 func (s Status) Final() bool { return s.State == Settled || s.State == Rejected }

@@ -231,13 +231,15 @@ function side(s) {
 function trade(f) {
   if (f.state === "STATE_UNSPECIFIED") return h("p.bad", f.refusal.message);
   if (f.state !== "STATE_SHAPED") return h("div", obligation(f), matching(f));
-  return h("div", h("p", h("span.pill.undecided", "shaped"), ` Divided into ${f.parts.length} parts, each of which settles or fails by itself.`),
-    f.parts.map((p, i) => obligation(p.status, `Part ${i + 1}, ${p.quantity} units ${Number(p.cash ?? 0) ? `for ${amount(p.cash, "CASH")}` : "free of payment"}: `)), matching(f));
+  const closes = Number(f.parts[0].close_ms ?? 0);
+  return h("div", closes ? h("p", h("span.pill.undecided", "repo"), ` Its close falls due at ${new Date(closes).toISOString()}, if its open has settled.`)
+    : h("p", h("span.pill.undecided", "shaped"), ` Divided into ${f.parts.length} parts, each of which settles or fails by itself.`),
+    f.parts.map((p, i) => obligation(p.status, `${closes ? ["The open", "The close"][i] : `Part ${i + 1}`}, ${p.quantity} units ${Number(p.cash ?? 0) ? `for ${amount(p.cash, "CASH")}` : "free of payment"}: `)), matching(f));
 }
 
 // matching says what the parties have sent alone: their sides, and their requests to cancel.
 function matching(f) {
-  const terms = ["isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold", "kind"].filter((_, bit) => f.sides_differ >> bit & 1);
+  const terms = ["isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold", "kind", "close_last_day", "close_ms", "close_cash"].filter((_, bit) => f.sides_differ >> bit & 1);
   const sentences = [
     f.matched && "It was matched from the parties' own sides.",
     { PARTY_BUYER: "The buyer's side waits for the seller's.", PARTY_SELLER: "The seller's side waits for the buyer's.",

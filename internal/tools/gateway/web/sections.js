@@ -18,9 +18,18 @@ function describeDeal(t, info) {
   return `${deal} ${price(t, info)}`;
 }
 
+// describeClose says what comes back. The close itself, whose parties have changed places, is only named.
+function describeClose(t, info, leg) {
+  if (leg === "close") return "which closes a repo";
+  const pays = t.seller === info.firm, cash = `${pays ? "pay" : "receive"} ${money(t.closeCash, info)}`, bonds = pays ? "get the bonds back" : "return the bonds";
+  const back = { free: `as a LOAN: ${bonds}`, payment: `as a LOAN: ${cash}` }[t.kind] ?? `as a REPO: ${bonds} and ${cash}`;
+  return sentence(`${back} at ${moment(t.closeAt ?? `${t.closeDate}T00:00:00`)}`, t.closeLastDay && `the close tried until ${t.closeLastDay}`);
+}
+
 // An approver goes by these words, so they leave out no term.
-function describeTrade(t, info) {
-  return sentence(t.isin && describeDeal(t, info), t.tolerance && `give or take ${money(t.tolerance, info)}`, `traded ${t.tradeDate}`,
+function describeTrade(t, info, leg) {
+  return sentence(t.isin && describeDeal(t, info), t.tolerance && `give or take ${money(t.tolerance, info)}`,
+    (t.closeAt || t.closeDate) && describeClose(t, info, leg), `traded ${t.tradeDate}`,
     t.settlementDate && `to settle ${t.settlementDate}`, t.lastDay && `tried until ${t.lastDay}`, t.acceptBy && `if accepted by ${t.acceptBy}`,
     t.tradeId && !isPairID(t.tradeId) && `id ${t.tradeId}`, t.venue && `through ${t.venue}`, t.shape && `in up to ${t.shape} parts`,
     t.mayHold && "may be held");
@@ -109,17 +118,19 @@ export function targetOf({ state, reference, trade: { tradeDate, buyer, seller, 
   return { tradeDate, buyer, seller, tradeId, venue, reference: state === "unmatched" ? reference : undefined };
 }
 
-const isOpen = s => s.parts?.some(isOpen) ?? ["pending", "waiting", "carried"].includes(s.state);
+// Nothing can be done about the close of a repo.
+const isOpen = s => s.leg === "close" ? false : s.parts?.some(isOpen) ?? ["pending", "waiting", "carried"].includes(s.state);
 
 // A shaped trade is what its parts are.
 function stateOf({ state, parts }) {
+  if (parts?.[0].leg) return `a repo whose open is ${parts[0].state}, and whose close is ${parts[1].state}`;
   const states = [...new Set(parts?.map(p => p.state) ?? [state])];
   return states.length > 1 ? states.map(s => `partly ${s}`).join(" and ") : states[0];
 }
 
 function statusButtons(s, info) {
   const t = s.trade, target = targetOf(s);
-  const subject = `${s.reference ?? t.tradeId}: ${describeTrade(t, info)}${s.part ? ", and the trade's other parts" : ""}`;
+  const subject = `${s.reference ?? t.tradeId}: ${describeTrade(t, info)}${s.part && !s.leg ? ", and the trade's other parts" : ""}`;
   if (s.state === "unmatched") return s.reference && change(info, "Cancel", subject, target);
   if (info.venue || !isOpen(s)) return null;
   const weHold = ["both", t.buyer === info.firm ? "buyer" : "seller"].includes(s.onHoldBy);
@@ -145,7 +156,7 @@ function list(headings, rows, more, none) {
 
 const statuses = (all = [], more, none, info) => list(["Reference", "Trade", "Why", "#Action"], all.map(s => [
   s.reference ?? (s.counterpartyReference ? `their ${s.counterpartyReference}` : s.trade.tradeId),
-  sentence(describeTrade(s.trade, info), s.part && `part ${s.part}`, s.state === "unmatched" && s.onHoldBy && "on hold"),
+  sentence(describeTrade(s.trade, info, s.leg), s.part && !s.leg && `part ${s.part}`, s.state === "unmatched" && s.onHoldBy && "on hold"),
   `${sentence(s.state === "rejected" && `rejected in cycle ${s.cycle}`, s.why) || stateOf(s)}${s.reason ? ` (${s.reason})` : ""}`, statusButtons(s, info),
 ]), more, none);
 
@@ -169,7 +180,7 @@ function finding({ record, status }, info) {
       given && given.kind !== "free" && status.trade.cash && figure(status.trade.cash) !== figure(given.cash) && `for ${money(status.trade.cash, info)} as it was matched`,
       status.state === "unmatched" && status.onHoldBy && "on hold", status.cycle && `as of cycle ${status.cycle}`, status.reason, status.why)}.` :
       `It is ${doneWord(record.instruction, record.result) ? `${doneWord(record.instruction, record.result)}.` : describeResult(record.result)}`)),
-    status?.parts?.map(p => h("p", `Part ${p.part}, ${figure(p.trade.quantity)} ${price(p.trade, info)}: ${sentence(p.state, p.reason, p.why)}`)),
+    status?.parts?.map(p => h("p", `${{ open: "The open", close: "The close" }[p.leg] ?? `Part ${p.part}`}, ${figure(p.trade.quantity)} ${price(p.trade, info)}: ${sentence(p.state, p.reason, p.why)}`)),
     h("p", recordButtons(record, info), status && statusButtons(status, info))];
 }
 
