@@ -36,7 +36,11 @@ type books interface {
 // guardHeads has the node keep the other groups' signed heads, and go by those of its own.
 func (n *Node) guardHeads(log *resumedLog) error {
 	path := filepath.Join(n.Config.DataDir, "heads")
-	saved, err := loadSealed(path, n.Log, heads.ReadSaved)
+	file, data, err := openSlots(path, n.Log)
+	if err != nil {
+		return err
+	}
+	saved, err := parseSealed(path, data, heads.ReadSaved)
 	if err != nil {
 		return err
 	}
@@ -50,11 +54,12 @@ func (n *Node) guardHeads(log *resumedLog) error {
 		Self: n.ID, Net: n.Net, Links: n.Links, Topic: TopicHeads, History: n.history, Starts: func() []protocol.Start { return n.runs.Load().starts },
 		Sign: n.Attester.Sign, Hear: n.Registrar.hear, UntilCalm: n.untilCalm, Log: n.Log,
 		Stop: log.Abstain, Changed: n.Registrar.wake,
-		Save: func(data []byte) error { return writeSealed(path, data) },
+		Save: file.save,
 	}, saved)
 	n.Monitor.Gauge("signed_head_height", "The last block whose signed head this node has left with another group.", func() float64 { return float64(n.heads.Kept()) })
 	n.Go(n.heads.Run)
 	n.Go(n.heads.Keep)
+	n.Go(n.tellOfNewBlocks)
 	n.Go(n.noteRunning)
 	return nil
 }
@@ -141,6 +146,12 @@ func (h *history) Tip(kind heads.Kind) (heads.Mark, bool) {
 		_, at.Record = h.books.recordedUpTo()
 	}
 	mark, finding := h.look(at)
+	return mark, finding == heads.Held
+}
+
+// Block implements [heads.History].
+func (h *history) Block(height uint64) (heads.Mark, bool) {
+	mark, finding := h.look(heads.Mark{Kind: heads.Block, Height: height})
 	return mark, finding == heads.Held
 }
 

@@ -77,6 +77,7 @@ type resumedLog struct {
 	*consensus.Log
 	height uint64
 	epoch  uint32
+	own    ownBatches
 }
 
 // openResumed opens the log that began with an epoch. The configuration is that of the group's first log.

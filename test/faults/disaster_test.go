@@ -151,9 +151,13 @@ func (d *drill) awaitLevel(ids nodes) {
 // awaitHeadSaved waits until a node's disk has a signed head of its group's audit log.
 func (d *drill) awaitHeadSaved(id protocol.NodeID) {
 	d.await("a signed head to be saved", func() bool {
-		saved, _ := os.ReadFile(filepath.Join(d.Local.DataDir(id), "heads")) // It may not be there yet.
-		deposits := wire.NewReader(saved).Chunks()
-		return int(id) < len(deposits) && len(deposits[id]) > 0 && deposits[id][0] == 2
+		file, _ := os.ReadFile(filepath.Join(d.Local.DataDir(id), "heads.slots")) // It may not be there yet.
+		return slices.ContainsFunc([][]byte{file[:len(file)/2], file[len(file)/2:]}, func(slot []byte) bool {
+			saved := wire.NewReader(wire.NewReader(slot).Bytes())
+			saved.Uint() // The slot's number.
+			deposits := saved.Chunks()
+			return int(id) < len(deposits) && len(deposits[id]) > 0 && deposits[id][0] == 2
+		})
 	})
 }
 

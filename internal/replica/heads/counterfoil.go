@@ -54,7 +54,7 @@ func (g *Guard) Counterfoil() protocol.Counterfoil { return *g.foil.Load() }
 
 // stamp returns a block with this node's stamp alone. A peer cannot have it signed again, nor have a lower one signed.
 func (g *Guard) stamp(m Mark, peer int) (foils []protocol.Counterfoil) {
-	if m.Kind != Block || m.Height < g.stamped[peer].Height || !g.Net().CoversConfirmations() {
+	if m.Kind != Block || m.Height < g.stamped[peer].Height && peer != g.Self.Index() || !g.Net().CoversConfirmations() {
 		return nil
 	}
 	c := protocol.Counterfoil{Height: m.Height, Hash: m.Hash}
@@ -73,16 +73,10 @@ func (g *Guard) stamp(m Mark, peer int) (foils []protocol.Counterfoil) {
 	return []protocol.Counterfoil{c}
 }
 
-// beginDraft reports whether a tip needs the peers' stamps.
-func (g *Guard) beginDraft(tip Mark) bool {
-	if tip.Height <= g.Counterfoil().Height {
-		return false
+func (g *Guard) beginDraft(own protocol.Counterfoil) {
+	if g.draftOf(own.Mark()) == nil {
+		g.drafts = append(g.drafts[max(0, len(g.drafts)+1-maxRounds):], &draft{Counterfoil: own})
 	}
-	own := g.stamp(tip, g.Self.Index())
-	if len(own) > 0 && g.draftOf(tip) == nil {
-		g.drafts = append(g.drafts[max(0, len(g.drafts)+1-maxRounds):], &draft{Counterfoil: own[0]})
-	}
-	return len(own) > 0
 }
 
 func (g *Guard) draftOf(m Mark) *draft {

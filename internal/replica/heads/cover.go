@@ -7,14 +7,8 @@ import (
 	"time"
 )
 
-const (
-	// hurryEvery is the least time between two heads that confirmations call for.
-	hurryEvery = 40 * time.Millisecond
-	// coverPatience is how long a confirmation waits for keepers that are linked, and do not answer.
-	coverPatience = 3 * time.Second
-	// glance is how soon the guard looks again when a confirmation waits for a moment to pass, or for a block.
-	glance = 3 * time.Millisecond
-)
+// coverPatience is how long a confirmation waits for keepers that are linked, and do not answer.
+const coverPatience = 3 * time.Second
 
 // A confirmation waits until a kept head covers a block.
 type confirmation struct {
@@ -26,9 +20,8 @@ type confirmation struct {
 // coverer is the guard's state for those.
 type coverer struct {
 	confirmations []confirmation // oldest first
-	// needed is the highest block that any has waited for, and hurried the last for which a head has been asked for.
-	needed, hurried uint64
-	hurriedAt       time.Time
+	// needed is the highest block that any has waited for, or is going to.
+	needed uint64
 	// overdue is a block that was waited for in vain. Nothing waits again until it is covered.
 	overdue uint64
 }
@@ -60,20 +53,40 @@ func (g *Guard) CoverUnchecked(ctx context.Context, height uint64) error {
 	return cmp.Or(ctx.Err(), g.standing())
 }
 
-// hurry asks for a head at once if a confirmation needs one. It reports whether it is too soon after the last.
-func (g *Guard) hurry() (tooSoon bool) {
-	if g.needed <= max(g.hurried, min(g.latest[Block].Height, g.Counterfoil().Height)) {
-		return false
+// signedUpTo returns the last block that has both a head and a counterfoil here.
+func (g *Guard) signedUpTo() uint64 { return min(g.latest[Block].Height, g.Counterfoil().Height) }
+
+// need gathers the head and the counterfoil of a block, unless that is under way for a later one.
+func (g *Guard) need(height uint64) {
+	if height <= g.needed {
+		return
 	}
-	if time.Since(g.hurriedAt) < hurryEvery {
-		return true
+	g.needed = height
+	if height <= g.signedUpTo() {
+		return
 	}
-	g.hurried = g.needed // If this fails, the next renewal sees to it.
-	g.hurriedAt = time.Now()
-	if marks := g.askPeers(Block); len(marks) > 0 {
-		g.hurried = marks[0].Height
+	if block, ok := g.History.Block(height); ok && g.gather(block) {
+		g.sendToPeers(msgMarks, appendHeads(nil, []head{{Mark: block}}), func(peer int) bool { return !g.willOffer(peer, height) })
 	}
-	return false
+}
+
+func (g *Guard) needForeseen() {
+	g.mu.Lock()
+	foreseen := g.foreseen
+	g.foreseen = nil
+	g.mu.Unlock()
+	for _, height := range foreseen {
+		if g.Net().CoversConfirmations() {
+			g.need(height)
+		}
+	}
+}
+
+// remind asks the peers if a confirmation has waited a whole beat for them. Their offers may have been lost.
+func (g *Guard) remind() {
+	if slices.ContainsFunc(g.confirmations, func(c confirmation) bool { return c.height > g.signedUpTo() && time.Since(c.since) >= beat }) {
+		g.askPeers(Block)
+	}
 }
 
 // inReach reports whether a confirmation is to wait for a keeper. One that has only paused for a moment is.

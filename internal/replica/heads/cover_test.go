@@ -32,7 +32,7 @@ func TestWhatWasConfirmedAnInstantAgoIsNotLostUnnoticed(t *testing.T) {
 	for _, g := range protocol.Groups {
 		inWorld(t, func(w *world) {
 			for height := uint64(11); height <= 20; height++ {
-				if took := w.confirm(g, height); took > hurryEvery+saveNowEvery+glance {
+				if took := w.confirm(g, height); took > 0 {
 					t.Errorf("a confirmation waits for %v", took)
 				}
 			}
@@ -50,7 +50,7 @@ func TestAConfirmationWaitsForPeersThatLagByAMoment(t *testing.T) {
 		w.grow(11, 0)
 		time.AfterFunc(10*time.Millisecond, func() { w.grow(11, seats(council)...) })
 		began, g := time.Now(), w.nodes[0].guard
-		if err := g.Cover(w.Context(), 11); err != nil || g.covered.Load() != 11 || time.Since(began) > 10*time.Millisecond+glance+saveNowEvery {
+		if err := g.Cover(w.Context(), 11); err != nil || g.covered.Load() != 11 || time.Since(began) > 10*time.Millisecond {
 			t.Errorf("after %v block %d is covered (error: %v)", time.Since(began), g.covered.Load(), err)
 		}
 	})
@@ -68,7 +68,6 @@ func TestConfirmationsGoOnWithoutKeepers(t *testing.T) {
 			t.Error("a confirmation does not wait for keepers that answer again")
 		}
 		w.kill(keepersOf(council)...)
-		w.pass(hurryEvery) // It still needs a counterfoil.
 		if took := w.confirm(council, 14); took > 0 {
 			t.Errorf("with no keeper in reach a confirmation waits for %v", took)
 		}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica/config"
@@ -28,6 +30,7 @@ const (
 	msgSaved                   // the reply: that height, and whether the keeper has given the group up
 	msgAskStart                // to a peer: may you confirm?
 	msgStartChecked            // the reply, if it may
+	msgOffer                   // to a peer, unasked: as msgShares, for a new block
 )
 
 // maxMessage is more than any honest one-way message.
@@ -70,6 +73,7 @@ type Guard struct {
 	waiters    chan chan struct{}
 	confirming chan confirmation
 	urgent     chan struct{} // a deposit is to be saved at once
+	rationed   chan struct{} // the same, for a seat that has asked too often
 	covered    atomic.Uint64 // the last block whose head a quorum of some keepers has saved
 	shown      chan Mark     // see Confront
 	foil       atomic.Pointer[protocol.Counterfoil]
@@ -85,12 +89,15 @@ type Guard struct {
 	deposits [protocol.Nodes][]byte // of the other groups' seats, as they came, and this node's own
 	lacked   []head                 // what stops this node, for the next start
 	mail     [protocol.Nodes]mail
-	owed     [protocol.Nodes]uint64 // the height that each seat is to be told once its deposit is saved, or 0
+	foreseen []uint64                      // new blocks that this node is going to confirm
+	saves    [protocol.Nodes]*rate.Limiter // what each seat may have saved at once
+	owed     [protocol.Nodes]uint64        // the height that each seat is to be told once its deposit is saved, or 0
 
 	keepers []*keeper
 	judge
 	renewer
 	stamper
+	offerer
 	coverer
 	startCheck
 }
@@ -104,18 +111,24 @@ type mail struct {
 	saved    uint64
 }
 
+func (m *mail) add(p parcel) {
+	m.shares = append(m.shares[max(0, len(m.shares)-maxRounds):], p.heads...)
+	m.stamps = append(m.stamps[max(0, len(m.stamps)-maxRounds):], p.foils...)
+}
+
 // New returns a guard that starts from what an earlier one saved, if anything. Call it before the links start.
 func New(c Config, saved Saved) *Guard {
 	g := &Guard{
 		Config: c, group: c.Self.Group(), run: rand.Uint64(),
 		wake: make(chan struct{}, 1), unsaved: make(chan struct{}, 1), answers: make(chan answer), waiters: make(chan chan struct{}),
-		confirming: make(chan confirmation), urgent: make(chan struct{}, 1), shown: make(chan Mark),
+		confirming: make(chan confirmation), urgent: make(chan struct{}, 1), rationed: make(chan struct{}, 1), shown: make(chan Mark),
 	}
 	g.passed = make(chan struct{})
 	g.foil.Store(new(protocol.Counterfoil))
 	for id := range protocol.NodeID(protocol.Nodes) {
 		if g.keeps(id) {
 			g.keepers = append(g.keepers, &keeper{id: id})
+			g.saves[id] = rate.NewLimiter(savesPerSecond, savesInARow)
 		}
 	}
 	g.load(saved)
@@ -142,6 +155,10 @@ func (g *Guard) receive(from int, msg []byte) {
 	}
 	p, err := wire.Parse(body, readParcel)
 	fromPeer := err == nil && sender.Group() == g.group
+	if kind == msgOffer && fromPeer {
+		g.takeOffer(sender.Index(), p)
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch m := &g.mail[sender]; {
@@ -160,8 +177,7 @@ func (g *Guard) receive(from int, msg []byte) {
 		m.marks = p.heads
 		signal(g.wake)
 	case kind == msgShares && fromPeer:
-		m.shares = append(m.shares[max(0, len(m.shares)-maxRounds):], p.heads...)
-		m.stamps = append(m.stamps[max(0, len(m.stamps)-maxRounds):], p.foils...)
+		m.add(p)
 		signal(g.wake)
 	}
 }
@@ -170,20 +186,29 @@ func (g *Guard) send(to protocol.NodeID, kind byte, body []byte) {
 	g.Links.Send(int(to), transport.Urgent, g.Topic, append([]byte{kind}, body...))
 }
 
+// sendToPeers sends to those of the group's other nodes that are picked by their index.
+func (g *Guard) sendToPeers(kind byte, body []byte, picks func(peer int) bool) {
+	for i := range g.group.Size() {
+		if peer := g.group.Node(i); peer != g.Self && picks(i) {
+			g.send(peer, kind, body)
+		}
+	}
+}
+
+func everyPeer(int) bool { return true }
+
 // Run does all but the saving, until ctx ends.
 func (g *Guard) Run(ctx context.Context) error {
 	g.began = time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var soon <-chan time.Time
 	for {
 		select {
 		case <-g.wake:
-		case <-soon:
-			soon = nil
 		case c := <-g.confirming:
 			g.confirmations = append(g.confirmations, c)
-			g.needed = max(g.needed, c.height)
+			g.offerNewBlocks()
+			g.need(c.height)
 		case a := <-g.answers:
 			g.hear(a)
 			g.review()
@@ -198,14 +223,14 @@ func (g *Guard) Run(ctx context.Context) error {
 			g.review()
 			g.shareStartCheck()
 			g.renew()
+			g.remind()
 			timer.Reset(idle.UntilBeat(g.pace()))
 		case <-ctx.Done():
 			return nil
 		}
-		behind := g.readMail()
-		if tooSoon := g.hurry(); (tooSoon || behind) && soon == nil {
-			soon = time.After(glance)
-		}
+		g.offerNewBlocks()
+		g.needForeseen()
+		g.readMail()
 		g.deposit()
 		g.release()
 	}

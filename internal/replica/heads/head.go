@@ -4,7 +4,8 @@
 // of its history (renew.go), and deposits that with every node of the other groups to which it is linked, which
 // are its keepers (keeper.go). A starting node asks for the deposits, and is stopped for as long as its history lacks
 // one of them (judge.go). It confirms a write to a member only once a head that covers it is kept (cover.go),
-// and gives the member a counterfoil, which serves where no head is kept (counterfoil.go).
+// and gives the member a counterfoil, which serves where no head is kept (counterfoil.go). For that each node offers its peers
+// its signature on every new block (offer.go).
 //
 // These rules hold it together:
 //
@@ -66,6 +67,8 @@ const (
 type History interface {
 	// Tip returns the last mark of a kind, if there is one.
 	Tip(Kind) (Mark, bool)
+	// Block returns the mark of a block, if the log has it.
+	Block(height uint64) (Mark, bool)
 	Find(Mark) Finding
 	// Progress returns the height of the log, and how much of it the state machines have applied.
 	Progress() (height, applied uint64)

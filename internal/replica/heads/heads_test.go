@@ -62,8 +62,8 @@ type node struct {
 	handle func(int, []byte)
 	serve  func(int, []byte) ([]byte, error)
 
-	up, ready    bool
-	stops, looks int
+	up, ready           bool
+	stops, looks, saves int
 }
 
 func (w *world) locked(do func()) {
@@ -121,6 +121,11 @@ func (n *node) Progress() (height, applied uint64) { return n.disk().height, n.d
 func (n *node) Tip(kind Kind) (Mark, bool) {
 	p := n.disk()
 	return p.mark(kind, p.height), p.height > 0
+}
+
+func (n *node) Block(height uint64) (Mark, bool) {
+	p := n.disk()
+	return p.mark(Block, height), height > p.pruned && height <= p.height
 }
 
 func (n *node) Find(m Mark) Finding {
@@ -204,7 +209,10 @@ func (w *world) start(from past, ids ...protocol.NodeID) {
 				}
 			},
 			Save: func(data []byte) error {
-				w.locked(func() { n.saved = data })
+				w.locked(func() {
+					n.saved = data
+					n.saves++
+				})
 				return nil
 			},
 		}, ReadSaved(wire.NewReader(from.saved)))
@@ -235,6 +243,7 @@ func (w *world) change(ids []protocol.NodeID, change func(*node)) {
 
 func (w *world) grow(height uint64, ids ...protocol.NodeID) {
 	w.change(ids, func(n *node) { n.height = height })
+	w.change(ids, func(n *node) { n.guard.Grew(height, false) })
 }
 
 func (w *world) setApart(apart bool, ids ...protocol.NodeID) {

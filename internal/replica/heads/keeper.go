@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -14,8 +13,13 @@ import (
 // saveEvery bounds how often the deposits are written. They are served from memory meanwhile.
 const saveEvery = time.Second
 
-// saveNowEvery is the same while confirmations wait.
-const saveNowEvery = 20 * time.Millisecond
+// A deposit that a confirmation waits for is saved at once, if its seat keeps to savesPerSecond. Otherwise it waits
+// until rationedSave has passed since the last save, so that no seat can keep this node's disk busy.
+const (
+	savesPerSecond = 100
+	savesInARow    = 32
+	rationedSave   = 20 * time.Millisecond
+)
 
 var errNotKept = errors.New("this node does not keep the caller's heads")
 
@@ -38,9 +42,14 @@ func (g *Guard) takeDeposit(seat protocol.NodeID, msg []byte, now bool) {
 		g.deposits[seat] = bytes.Clone(deposit)
 		signal(g.unsaved)
 	}
-	if now {
-		g.owed[seat] = height
+	if !now {
+		return
+	}
+	g.owed[seat] = height
+	if g.saves[seat].Allow() {
 		signal(g.urgent)
+	} else {
+		signal(g.rationed)
 	}
 }
 
@@ -91,6 +100,12 @@ func (g *Guard) untilSaving(ctx context.Context, last time.Time) error {
 		case <-changed:
 		case <-g.urgent:
 			return false
+		case <-g.rationed:
+			select {
+			case <-g.urgent:
+			case <-time.After(time.Until(last.Add(rationedSave))):
+			}
+			return false
 		case <-ctx.Done():
 			return false
 		}
@@ -99,7 +114,6 @@ func (g *Guard) untilSaving(ctx context.Context, last time.Time) error {
 	if waited(nil, g.unsaved) && waited(time.After(time.Until(last.Add(saveEvery))), nil) {
 		waited(time.After(g.UntilCalm()), nil)
 	}
-	idle.For(ctx, time.Until(last.Add(saveNowEvery)))
 	return ctx.Err()
 }
 

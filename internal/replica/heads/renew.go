@@ -27,8 +27,7 @@ type renewer struct {
 	// What each peer has last asked this node to sign, and when its marks were last looked for.
 	asks     [protocol.Authorities][]head
 	lookedAt [protocol.Authorities]time.Time
-	// When that came, and the highest block that has been looked for at its wish.
-	askedAt    [protocol.Authorities]time.Time
+	// lookedUpTo has the highest block that has been looked for at each peer's wish.
 	lookedUpTo [protocol.Authorities]uint64
 }
 
@@ -66,6 +65,19 @@ func (g *Guard) share(m Mark) (head, bool) {
 	return head{Mark: m, Epoch: a.Epoch, Shares: a.Shares}, ok
 }
 
+// sign returns this node's share and stamp for a mark, as far as it may give them. It signs nothing again that it has offered.
+func (g *Guard) sign(m Mark, forPeer int) (p parcel) {
+	offered := g.offerOf(g.Self.Index(), m.Height)
+	if len(offered.heads) > 0 && offered.heads[0].Mark == m && offered.heads[0].Epoch == g.Net().Epoch() && g.lack.Load() == nil {
+		return offered
+	}
+	if share, ok := g.share(m); ok {
+		p.heads = []head{share}
+	}
+	p.foils = g.stamp(m, forPeer)
+	return p
+}
+
 // renew asks the peers to sign the end of this node's history, unless they have.
 func (g *Guard) renew() {
 	since := time.Now().Add(beat / 2).Sub(g.renewedAt) // Beats are not exact.
@@ -77,37 +89,43 @@ func (g *Guard) renew() {
 	}
 }
 
-// askPeers begins a round for each of some tips that lacks its head or its counterfoil, and returns their marks.
+// askPeers gathers for some tips, and returns the marks of those that need the peers.
 func (g *Guard) askPeers(of ...Kind) (marks []head) {
 	for _, kind := range of {
-		tip, ok := g.History.Tip(kind)
-		if !ok {
-			continue
-		}
-		asks := g.beginDraft(tip)
-		if at := g.latest[kind]; at.Mark != tip || at.Epoch != g.Net().Epoch() {
-			if own, ok := g.share(tip); ok {
-				g.begin(own)
-				asks = true
-			}
-		}
-		if asks {
+		if tip, ok := g.History.Tip(kind); ok && g.gather(tip) {
 			marks = append(marks, head{Mark: tip})
 		}
 	}
-	if len(marks) == 0 {
-		return nil
-	}
-	for i := range g.group.Size() {
-		if peer := g.group.Node(i); peer != g.Self {
-			g.send(peer, msgMarks, appendHeads(nil, marks))
-		}
+	if len(marks) > 0 {
+		g.sendToPeers(msgMarks, appendHeads(nil, marks), everyPeer)
 	}
 	return marks
 }
 
+// gather begins a round for a mark that lacks its head, and a draft for one that lacks its counterfoil. It reports whether either needs more peers.
+func (g *Guard) gather(m Mark) bool {
+	at := g.latest[m.Kind]
+	lacksHead := at.Height <= m.Height && (at.Mark != m || at.Epoch != g.Net().Epoch())
+	lacksFoil := m.Kind == Block && m.Height > g.Counterfoil().Height && g.Net().CoversConfirmations()
+	if !lacksHead && !lacksFoil {
+		return false
+	}
+	own := g.sign(m, g.Self.Index())
+	if lacksHead && len(own.heads) > 0 {
+		g.begin(own.heads[0])
+	}
+	if lacksFoil && len(own.foils) > 0 {
+		g.beginDraft(own.foils[0])
+	}
+	if m.Kind == Block {
+		g.countOffers(m.Height)
+	}
+	return g.draftOf(m) != nil || len(own.heads) > 0 && g.roundOf(own.heads[0]) != nil
+}
+
 func (g *Guard) begin(own head) {
 	if g.roundOf(own) == nil {
+		own.Shares = slices.Clone(own.Shares)
 		g.rounds = append(g.rounds[max(0, len(g.rounds)+1-maxRounds):], &round{head: own})
 	}
 }
@@ -119,8 +137,7 @@ func (g *Guard) roundOf(h head) *round {
 	return nil
 }
 
-// readMail reports whether a peer has just asked for a block that this node is yet to have.
-func (g *Guard) readMail() (behind bool) {
+func (g *Guard) readMail() {
 	g.mu.Lock()
 	all := g.mail
 	clear(g.mail[:])
@@ -131,31 +148,22 @@ func (g *Guard) readMail() (behind bool) {
 	}
 	for peer := range g.group.Size() {
 		m := all[g.group.Node(peer)]
-		for _, share := range m.shares {
-			g.count(peer, share)
-		}
-		for _, c := range m.stamps {
-			g.countStamp(peer, c)
-		}
+		g.countParcel(peer, parcel{heads: m.shares, foils: m.stamps})
 		if m.marks != nil {
 			waiting := slices.DeleteFunc(g.asks[peer], func(h head) bool { return h.Kind == Block && h.Height <= g.lookedUpTo[peer] })
 			g.asks[peer] = latestOf(waiting, m.marks)
-			g.askedAt[peer] = time.Now()
 		}
 		g.oblige(peer)
-		behind = behind || g.newBlockIn(peer) > 0 && time.Since(g.askedAt[peer]) < beat
 	}
-	return behind
 }
 
-// newBlockIn returns the height of a block that a peer asks for, if it is higher than any before, and otherwise 0.
-func (g *Guard) newBlockIn(peer int) uint64 {
-	for _, h := range g.asks[peer] {
-		if h.Kind == Block && h.Height > g.lookedUpTo[peer] {
-			return h.Height
-		}
+func (g *Guard) countParcel(peer int, p parcel) {
+	for _, share := range p.heads {
+		g.count(peer, share)
 	}
-	return 0
+	for _, c := range p.foils {
+		g.countStamp(peer, c)
+	}
 }
 
 // oblige signs those of a peer's marks that this node has. It keeps any that it may have in a moment.
@@ -182,10 +190,9 @@ func (g *Guard) oblige(peer int) {
 		if finding != Held {
 			return finding != Short && finding != Pending
 		}
-		if share, ok := g.share(h.Mark); ok {
-			reply.heads = append(reply.heads, share)
-		}
-		reply.foils = append(reply.foils, g.stamp(h.Mark, peer)...)
+		own := g.sign(h.Mark, peer)
+		reply.heads = append(reply.heads, own.heads...)
+		reply.foils = append(reply.foils, own.foils...)
 		return true
 	})
 	if len(reply.heads)+len(reply.foils) > 0 {

@@ -57,6 +57,9 @@ func (t *Tail) Counterfoil() protocol.Counterfoil {
 
 // Cover implements [replica.Mirror]. All who wait share one call at a time.
 func (t *Tail) Cover(ctx context.Context, height uint64) error {
+	for wanted := t.wanted.Load(); wanted < height && !t.wanted.CompareAndSwap(wanted, height); {
+		wanted = t.wanted.Load()
+	}
 	select {
 	case t.covering <- struct{}{}:
 		defer func() { <-t.covering }()
@@ -66,7 +69,10 @@ func (t *Tail) Cover(ctx context.Context, height uint64) error {
 	if height <= t.covered && t.foil.Load() != nil {
 		return nil
 	}
-	height = max(height, t.Height())
+	height = t.wanted.Load()
+	if t.foil.Load() == nil {
+		height = max(height, t.Height())
+	}
 	ctx, cancel := context.WithTimeout(ctx, replica.CallTimeout)
 	defer cancel()
 	reply, err := t.links.Call(ctx, int(t.self), replica.TopicCover, wire.AppendUint(nil, height))

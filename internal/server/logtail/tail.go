@@ -149,6 +149,7 @@ type Tail struct {
 	fetching  chan struct{}    // holds a token during a fetch, so that shards which are equally far behind share a call
 	covering  chan struct{}    // holds a token while covered is used
 	covered   uint64           // the last block that may be confirmed
+	wanted    atomic.Uint64    // the last that any caller has waited for
 	foil      atomic.Value     // the counterfoil that came with that
 	examining chan struct{}    // holds a token for each open call of Examine
 
