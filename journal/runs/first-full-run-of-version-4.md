@@ -21,4 +21,4 @@
 | --- | --- | --- |
 | `TestLimitsAreCountedAlikeAfterARestartAndARebuild`, every time | It lowers a limit to one cent while 1,000 are open, and wanted an allowance to cover one more. [The cap now bounds what is open](../bugs/cap-forgets-open-draws.md). | It lowers the limit to ten cents, and wants the same. A first cure wanted the rejection, and its second reader found a race in that. |
 | `TestAnOutdatedReleaseIsRefusedAndItsNetworkUpgradesAllAtOnce/0856bba` | Once one peer was refused, it forbade a link with any. Each link with 0856bba [lasts one round trip](../110-the-ground-of-version-4.md#refusing-outdated-releases). | For that release it waits for each peer's refusal in the log, and then forbids any link as before. Nothing checks how long the first link lasts. |
-| `TestACouncilThatGoesOnOutOfReachIsFoundOutHoweverFarItGets` and `TestAForkOfTheCouncilGetsIntoNoWorkerAndNoLedger` hung, as they had in the first run | They lengthened a fork by acknowledged calls, and [a newly started council now acknowledges none](../100a-a-newly-started-council.md). | They lengthen it as far, by calls that must get no answer and by seals. All that they then check is unchanged. The change has had no second reader. |
+| `TestACouncilThatGoesOnOutOfReachIsFoundOutHoweverFarItGets` and `TestAForkOfTheCouncilGetsIntoNoWorkerAndNoLedger` hung, as they had in the first run | They lengthened a fork by acknowledged calls, and [a newly started council now acknowledges none](../100a-a-newly-started-council.md). | They lengthen it as far, by calls that must get no answer and by seals. A second reader found both weaker: the fork held no live trade, and any error passed for no answer. The fork now saves a live trade beside the cancellation, and each padding call must end in an `UnansweredError`, 200 ms after its rows were signed. |

@@ -220,9 +220,11 @@ func TestACouncilThatGoesOnOutOfReachIsFoundOutHoweverFarItGets(t *testing.T) {
 		// The council orders these, and answers none until it has heard a ledger.
 		far := s.height(authorities...) + 160
 		for giveUp := time.Now().Add(10 * time.Minute); s.height(authorities...) < far; {
+			send := s.councilPadding()
 			ctx, cancel := context.WithTimeout(s.ctx, 200*time.Millisecond)
-			err := s.padCouncil(ctx)
-			if cancel(); err == nil || time.Now().After(giveUp) {
+			err := send(ctx)
+			cancel()
+			if _, unanswered := errors.AsType[*client.UnansweredError](err); !unanswered || time.Now().After(giveUp) {
 				s.failf("at height %d of %d, a request gets the error %v", s.height(authorities...), far, err)
 			}
 		}
@@ -283,19 +285,25 @@ func TestAForkOfTheCouncilGetsIntoNoWorkerAndNoLedger(t *testing.T) {
 	}
 }
 
-// lengthenFork has a council that has heard no ledger save a cancelled trade, which it does not acknowledge, and then confirm seals up to a height.
+// lengthenFork has a council that has heard no ledger save a trade, which it does not acknowledge, and then confirm seals up to a height.
+// It takes the trade only because a cancellation is in the same call.
 func (d *drill) lengthenFork(height uint64) {
-	cancellation := new(d.trade("forked", d.Network.Day(d.next()), 1)).Cancellation()
+	date := d.Network.Day(d.next())
+	cancellation := new(d.trade("forked", date, 1)).Cancellation()
+	live := d.trade("live", date, 1)
+	for d.Network.Shard(&live.Identity) != d.Network.Shard(&cancellation.Identity) {
+		live = d.trade(live.TradeID+"+", date, 1)
+	}
 	buyer := d.as(cancellation.Buyer)
 	d.must(errors.Join(buyer.SignObligation(&cancellation), d.as(cancellation.Seller).SignObligation(&cancellation)))
 	d.await("the fork to save a trade", func() bool {
 		d.wantNoAnswer(func(ctx context.Context) error {
-			_, err := buyer.Submit(ctx, cancellation)
+			_, err := buyer.Submit(ctx, cancellation, live)
 			return err
 		})
-		statuses, err := buyer.Status(d.ctx, cancellation.Identity)
+		statuses, err := buyer.Status(d.ctx, cancellation.Identity, live.Identity)
 		d.must(err)
-		return statuses[0].State != client.Unknown
+		return statuses[0].State != client.Unknown && statuses[1].State != client.Unknown
 	})
 	for last := (protocol.FolderChange{}); last.Number == 0 || d.height(authorities...) < height; {
 		next := protocol.FolderChange{Number: last.Number + 1, Name: protocol.Hash{1}}

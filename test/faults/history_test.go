@@ -200,10 +200,11 @@ func (s *story) pad(g protocol.Group) {
 		s.issue(protocol.Transaction{Ledger: g, Kind: protocol.Burn, ID: rand.Text(), Postings: slices.Repeat([]protocol.Posting{tooMuch}, protocol.MaxPostings)})
 		return
 	}
-	s.must(s.padCouncil(s.ctx))
+	s.must(s.councilPadding()(s.ctx))
 }
 
-func (s *story) padCouncil(ctx context.Context) error {
+// councilPadding signs requests that fill a block of the council, and returns the call that sends them.
+func (s *story) councilPadding() func(context.Context) error {
 	name := outsider(0)
 	if len(s.padders) > 0 {
 		name = s.padders[int(s.pads.Add(1))%len(s.padders)]
@@ -216,8 +217,10 @@ func (s *story) padCouncil(ctx context.Context) error {
 		}
 		s.must(beneficiary.SignRequest(&requests[i]))
 	}
-	_, err := beneficiary.Reserve(ctx, requests...)
-	return err
+	return func(ctx context.Context) error {
+		_, err := beneficiary.Reserve(ctx, requests...)
+		return err
+	}
 }
 
 // pauseUntilGivenUp pauses nodes until their peers have closed the links. Until then, all that they miss waits for them in queues.
