@@ -87,6 +87,8 @@ func (d *answerDecoder) setNumber(m *pb.Answer, field protowire.Number, value ui
 		m.Attestation = d.attestation
 	case 5:
 		m.Index = uint32(value)
+	case 10:
+		m.Repeats = uint32(value)
 	default:
 		return false
 	}

@@ -11,7 +11,7 @@ import (
 // SignBundle signs up to [protocol.MaxBundle] of a venue's trades at once, and gives each its salt.
 // [Handle.Submit] does that by itself. This is for a venue that signs in one place and sends from another.
 func (h *Handle) SignBundle(trades []protocol.Obligation) (protocol.Bundle, error) {
-	b, leaves, err := h.signTrades(len(trades), func(i int) *protocol.Obligation { return &trades[i] })
+	b, leaves, err := h.signTrades(spell(trades))
 	for i := range trades {
 		trades[i].Salt = protocol.SaltOf(leaves[i])
 	}
@@ -22,14 +22,14 @@ func (h *Handle) SignBundle(trades []protocol.Obligation) (protocol.Bundle, erro
 func (h *Handle) SubmitBundle(ctx context.Context, b protocol.Bundle, trades []protocol.Obligation) ([]Answer, error) {
 	trades = slices.Clone(trades)
 	answers, leaves := make([]Answer, len(trades)), b.Salt(trades)
-	network := h.client.Network()
+	network, spelling := h.client.Network(), spell(trades)
 	_, wellFormed := network.BundleDigest(&b, leaves)
 	var sendable []int
 	for i := range trades {
 		switch o := &trades[i]; {
 		case !wellFormed:
 			answers[i] = Answer{Answer: protocol.Answer{Reason: protocol.Malformed}, Answered: true}
-		case o.FromVenue() && carriable(b.Venue, o.Venue, o.Buyer, o.Seller, o.TradeID, o.ISIN):
+		case o.FromVenue() && o.ReadsBack() && carriable(b.Venue, o.Venue, o.Buyer, o.Seller, o.TradeID, o.ISIN):
 			sendable = append(sendable, i)
 		default:
 			answers[i] = Answer{Answer: protocol.Answer{Reason: network.CheckBundled(&b, o)}, Answered: true}
@@ -43,10 +43,7 @@ func (h *Handle) SubmitBundle(ctx context.Context, b protocol.Bundle, trades []p
 			busyUntil: h.outbox.busy,
 			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
 				kept := pick(part, rows)
-				c := cargo{shard: shard, bundle: api.FromBundle(b.Keep(leaves, kept))}
-				for _, row := range kept {
-					c.rows = append(c.rows, &trades[row])
-				}
+				c := cargo{shard: shard, rows: spelling.Pick(kept), bundle: api.FromBundle(b.Keep(leaves, kept)), leaves: pick(leaves, kept)}
 				ballots, err := h.submitSigned(ctx, n, &c, new(try))
 				h.outbox.heed(n.id, err)
 				return ballots, err

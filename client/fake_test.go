@@ -260,6 +260,7 @@ func (f *fake) certify(digest protocol.Hash, v protocol.Verdict) *pb.Proof {
 }
 
 func (f *fake) Submit(ctx context.Context, r *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	api.Unspell(r)
 	f.rows.Add(int64(len(r.Obligations)))
 	if len(r.Obligations) > api.MaxRows {
 		return nil, api.Error(protocol.TooLarge)

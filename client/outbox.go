@@ -50,13 +50,13 @@ type segment struct {
 
 // A submission is one call of [Handle.Submit].
 type submission struct {
-	obligations []protocol.Obligation
-	answers     []Answer
-	began       time.Time
-	unanswered  int
-	outbox      *outbox
-	entry       *list.Element // among its open ones
-	flights     []*flight
+	rows       *protocol.Spelling
+	answers    []Answer
+	began      time.Time
+	unanswered int
+	outbox     *outbox
+	entry      *list.Element // among its open ones
+	flights    []*flight
 	// err is the first failure of a flight that had rows of this submission still unanswered.
 	err error
 	// ended says that nothing more is written to the submission, and done is closed then.
@@ -64,8 +64,8 @@ type submission struct {
 	done  chan struct{}
 }
 
-func newSubmission(obligations []protocol.Obligation) *submission {
-	return &submission{obligations: obligations, answers: make([]Answer, len(obligations)), began: time.Now(), done: make(chan struct{})}
+func newSubmission(rows *protocol.Spelling) *submission {
+	return &submission{rows: rows, answers: make([]Answer, rows.Len()), began: time.Now(), done: make(chan struct{})}
 }
 
 func (s *submission) end() {
@@ -267,10 +267,11 @@ func (b berth) deliver(answer *Answer) {
 func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 	defer f.cancel()
 	o := &h.outbox
-	obligations, berths := make([]*protocol.Obligation, 0, f.rows), make([]berth, 0, f.rows)
+	spelling, berths := new(protocol.Spelling), make([]berth, 0, f.rows)
+	spelling.Grow(f.rows, f.rows*(f.segments[0].submission.rows.Size(f.segments[0].rows[0])+8))
 	for _, part := range f.segments {
 		for _, row := range part.rows {
-			obligations = append(obligations, &part.submission.obligations[row])
+			spelling.AddFrom(part.submission.rows, row)
 			berths = append(berths, berth{submission: part.submission, row: row})
 		}
 	}
@@ -282,7 +283,7 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 		ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
 			// As many as may be faulty may be slow. Beyond that the whole group is, and the rows must wait somewhere.
 			t := try{onlyIfPrompt: int(tries.Add(1)) <= protocol.Council.Faults()}
-			ballots, err := h.submitTo(ctx, n, &cargo{shard: l.shard, rows: pick(obligations, rows)}, &t)
+			ballots, err := h.submitTo(ctx, n, &cargo{shard: l.shard, rows: spelling.Pick(rows)}, &t)
 			o.heed(n.id, err)
 			o.adapt(l, len(rows), &t, err)
 			return ballots, err

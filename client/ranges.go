@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"slices"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -61,15 +60,14 @@ func (c *Client) proveRanges(sent *cargo, response *pb.SubmitResponse, attestati
 	if len(response.RangePaths) != len(attestations) {
 		return nil, errors.New("an attestation lacks its path")
 	}
-	rowsOf, err := rowsByAttestation(response.Answers, len(attestations))
+	covered, err := rowsByAttestation(response.Answers, len(attestations))
 	if err != nil {
 		return nil, err
 	}
 	network := c.Network()
 	ranges := make([]provedRange, len(attestations))
-	var scratch protocol.Obligation
 	for i, a := range attestations {
-		r, rows := &ranges[i], rowsOf[i]
+		r, rows, answers := &ranges[i], covered[i].rows, covered[i].answers
 		if len(rows) == 0 {
 			return nil, protocol.ErrBadPath
 		}
@@ -80,10 +78,14 @@ func (c *Client) proveRanges(sent *cargo, response *pb.SubmitResponse, attestati
 		if err != nil {
 			return nil, err
 		}
-		leaves := protocol.AnswerLeaves(len(rows), func(j int) (*protocol.Obligation, protocol.Answer) {
-			return sent.salted(int(rows[j]), &scratch), answerIn(response.Answers[rows[j]])
+		leaves := make([]protocol.Hash, len(rows))
+		sent.rows.Pick(rows).AnswerLeaves(leaves, func(j int) (*protocol.Answer, *protocol.Salt) {
+			if j == answers[0].end {
+				answers = answers[1:]
+			}
+			return &answers[0].Answer, sent.salt(rows[j])
 		})
-		r.Subtree, err = protocol.TreeHead{Size: uint64(a.Claim.Count), Root: a.Claim.Root}.VerifyRange(int(response.Answers[rows[0]].Index), leaves, path)
+		r.Subtree, err = protocol.TreeHead{Size: uint64(a.Claim.Count), Root: a.Claim.Root}.VerifyRange(int(covered[i].first), leaves, path)
 		if err != nil {
 			return nil, err
 		}
@@ -94,20 +96,41 @@ func (c *Client) proveRanges(sent *cargo, response *pb.SubmitResponse, attestati
 	return ranges, nil
 }
 
-// rowsByAttestation lists the answers that each of so many attestations is to prove. They must be neighbours in its tree.
-func rowsByAttestation(answers []*pb.Answer, attestations int) ([][]int32, error) {
-	rowsOf := make([][]int32, attestations)
-	for row, m := range answers {
+// A coverage is what one attestation is to prove: the answers to some rows, which stand in its tree from an index on.
+type coverage struct {
+	first   uint32
+	rows    []int
+	answers []repeatedAnswer
+}
+
+// A repeatedAnswer is that of a coverage's rows from where the one before ends.
+type repeatedAnswer struct {
+	protocol.Answer
+	end int
+}
+
+// rowsByAttestation says what each of so many attestations is to prove. Its answers must be neighbours in its tree.
+func rowsByAttestation(answers []*pb.Answer, attestations int) ([]coverage, error) {
+	covered := make([]coverage, attestations)
+	next := 0
+	for _, m := range answers {
+		row := next
+		next += 1 + int(m.Repeats)
 		if m.Attestation == nil || uint64(*m.Attestation) >= uint64(attestations) {
 			continue
 		}
-		rows := rowsOf[*m.Attestation]
-		if len(rows) == 0 {
-			rows = slices.Grow(rows, len(answers)/attestations)
-		} else if uint64(m.Index) != uint64(answers[rows[0]].Index)+uint64(len(rows)) {
+		c := &covered[*m.Attestation]
+		if len(c.rows) == 0 {
+			c.first = m.Index
+			c.rows = make([]int, 0, int(m.Repeats)+len(answers)/attestations)
+			c.answers = make([]repeatedAnswer, 0, len(answers)/attestations)
+		} else if uint64(m.Index) != uint64(c.first)+uint64(len(c.rows)) {
 			return nil, protocol.ErrBadPath
 		}
-		rowsOf[*m.Attestation] = append(rows, int32(row))
+		for ; row < next; row++ {
+			c.rows = append(c.rows, row)
+		}
+		c.answers = append(c.answers, repeatedAnswer{Answer: answerIn(m), end: len(c.rows)})
 	}
-	return rowsOf, nil
+	return covered, nil
 }

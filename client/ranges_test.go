@@ -58,7 +58,7 @@ func TestAProofBuiltOnDemandIsTheOneThatComesUnasked(t *testing.T) {
 
 func TestAFalseRangeIsNotBelieved(t *testing.T) {
 	w := newWorld(t)
-	sent := cargo{rows: []*protocol.Obligation{new(w.obligation("a")), new(w.obligation("b")), new(w.obligation("c"))}}
+	sent := cargo{rows: spell([]protocol.Obligation{w.obligation("a"), w.obligation("b"), w.obligation("c")})}
 	believes := func(slot protocol.Slot, spoil func(*pb.SubmitResponse)) bool {
 		w.fakes[0].submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
 			response := w.fakes[0].answerInRange(r, slot)
@@ -88,6 +88,45 @@ func TestAFalseRangeIsNotBelieved(t *testing.T) {
 	} {
 		if believes(firstAnswers, spoil) {
 			t.Errorf("a range with %s is believed", name)
+		}
+	}
+}
+
+func TestARepeatedAnswerIsProvedForEachOfItsRows(t *testing.T) {
+	w := newWorld(t)
+	sent := cargo{rows: spell([]protocol.Obligation{w.obligation("a"), w.obligation("b"), w.obligation("c")})}
+	submit := func(spoil func(*pb.SubmitResponse)) ([]ballot[Answer], error) {
+		w.fakes[0].submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
+			response := w.fakes[0].answerInRange(r, firstAnswers)
+			response.Answers = response.Answers[:2]
+			response.Answers[1].Repeats = 1
+			spoil(response)
+			return response
+		}
+		return w.alice.submitSigned(w.ctx, w.seat(0), &sent, new(try))
+	}
+	for _, onDemand := range []bool{false, true} {
+		w.alice.client.proofsOnDemand = onDemand
+		ballots, err := submit(func(*pb.SubmitResponse) {})
+		w.must(err)
+		for row := range sent.rows.Len() {
+			w.must(w.Network().VerifyAnswer(sent.salted(row), protocol.Answer{Cycle: 3}, ballots[row].value.BuildProof()))
+		}
+	}
+	for name, spoil := range map[string]func(*pb.SubmitResponse){
+		"too few repeats":  func(r *pb.SubmitResponse) { r.Answers[1].Repeats = 0 },
+		"too many repeats": func(r *pb.SubmitResponse) { r.Answers[1].Repeats = 2 },
+		"repeats that wrap": func(r *pb.SubmitResponse) {
+			r.Answers[0].Repeats = 1<<32 - 1
+			r.Answers[1].Repeats = 2
+		},
+		"another cycle":   func(r *pb.SubmitResponse) { r.Answers[1].Cycle++ },
+		"no range":        func(r *pb.SubmitResponse) { r.RangePaths = nil },
+		"no proof":        func(r *pb.SubmitResponse) { r.Answers[1].Attestation = nil },
+		"a missing proof": func(r *pb.SubmitResponse) { r.Answers[1].Attestation = new(uint32(1)) },
+	} {
+		if _, err := submit(spoil); err == nil {
+			t.Errorf("a response with %s is believed", name)
 		}
 	}
 }
@@ -137,7 +176,7 @@ func FuzzOnlyProvedAnswersAreBelieved(f *testing.F) {
 	f.Fuzz(func(t *testing.T, edits []byte, swap uint8, onDemand bool) {
 		w := newWorld(t)
 		w.alice.client.proofsOnDemand = onDemand
-		sent := cargo{rows: []*protocol.Obligation{new(w.obligation("a")), new(w.obligation("b")), new(w.obligation("c"))}}
+		sent := cargo{rows: spell([]protocol.Obligation{w.obligation("a"), w.obligation("b"), w.obligation("c")})}
 		w.fakes[0].submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
 			other := int(swap) % len(r.Obligations)
 			r.Obligations[0], r.Obligations[other] = r.Obligations[other], r.Obligations[0]
@@ -156,7 +195,7 @@ func FuzzOnlyProvedAnswersAreBelieved(f *testing.F) {
 		for i, b := range ballots {
 			a := b.value
 			if proof := a.BuildProof(); proof != nil {
-				w.must(w.Network().VerifyAnswer(sent.rows[i], a.Answer, proof))
+				w.must(w.Network().VerifyAnswer(sent.salted(i), a.Answer, proof))
 				if a.Answer != (protocol.Answer{Cycle: 3}) {
 					t.Errorf("row %d is proved to have the answer %+v", i, a.Answer)
 				}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -62,25 +61,40 @@ func (a Answer) Forgotten() bool { return a.Answered && a.Reason == protocol.For
 // Small calls of Submit that are made at the same time may share one call to an authority.
 func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation) ([]Answer, error) {
 	// Calls that we stop waiting for may outlive this one, and must not see the caller's changes.
-	s := newSubmission(slices.Clone(obligations))
+	s := newSubmission(spell(obligations))
 	network := h.client.Network()
 	byShard := make([][]int, network.Shards)
-	for i, shard := range network.ShardsOf(len(obligations), func(i int) *protocol.Identity { return &s.obligations[i].Identity }) {
-		if o := &s.obligations[i]; carriable(o.Buyer, o.Seller, o.ISIN, o.Venue, o.Side.Reference) && carriableID(o.TradeID) {
+	for i, shard := range network.ShardsOfSpelt(s.rows, func(i int) *protocol.Identity { return &obligations[i].Identity }) {
+		if o := &obligations[i]; o.ReadsBack() && carriable(o.Buyer, o.Seller, o.ISIN, o.Venue, o.Side.Reference) && carriableID(o.TradeID) {
+			if byShard[shard] == nil {
+				byShard[shard] = make([]int, 0, min(len(obligations)-i, 8+len(obligations)/network.Shards*9/8))
+			}
 			byShard[shard] = append(byShard[shard], i)
 		} else {
-			reason := network.CheckObligations(s.obligations[i : i+1])[0]
+			reason := network.CheckObligations(obligations[i : i+1])[0]
 			s.answers[i] = Answer{Answer: protocol.Answer{Reason: reason}, Answered: true}
 		}
 	}
 	err := h.send(ctx, s, byShard)
 	h.sawBatches(ctx, s.answers)
 	for i := range s.answers {
-		if a := &s.answers[i]; a.Reason == protocol.NotSaved && !s.obligations[i].OneSided() {
+		if a := &s.answers[i]; a.Reason == protocol.NotSaved && !obligations[i].OneSided() {
 			a.Reason = protocol.Vetoed
 		}
 	}
 	return s.answers, err
+}
+
+func spell(obligations []protocol.Obligation) *protocol.Spelling {
+	s := new(protocol.Spelling)
+	if len(obligations) > 0 {
+		s.Add(&obligations[0])
+		s.Grow(len(obligations), len(obligations)*min(s.Size(0)+8, 4*protocol.UsualSpelling))
+	}
+	for i := 1; i < len(obligations); i++ {
+		s.Add(&obligations[i])
+	}
+	return s
 }
 
 // A try is one call of Submit to one authority.
@@ -109,7 +123,7 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, c *cargo, t *try) ([
 	}
 	request := &pb.SubmitRequest{Pass: authToken, RangePaths: true, OnlyIfPrompt: t.onlyIfPrompt}
 	request.BacklogRows, request.BacklogMs = h.outbox.backlog()
-	unload := c.load(request)
+	unload := c.load(h.client.Network(), request)
 	response, err := n.clearing.Submit(ctx, request)
 	unload()
 	if err != nil {
@@ -118,7 +132,7 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, c *cargo, t *try) ([
 	h.client.spread.Store(!response.Trickle)
 	t.queued = time.Duration(response.QueuedMs) * time.Millisecond
 	t.spacing = h.client.spacings.hear(n.id, time.Duration(response.SpacingMs)*time.Millisecond, time.Now())
-	if len(response.Answers) != len(c.rows) {
+	if !answersAll(response, c.rows.Len()) {
 		return nil, falsify("it has the wrong number of rows")
 	}
 	attestations := make([]protocol.Attestation, len(response.Attestations))
@@ -135,13 +149,36 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, c *cargo, t *try) ([
 			return nil, falsify(err)
 		}
 	}
-	ballots := make([]ballot[Answer], len(c.rows))
-	for i, m := range response.Answers {
-		if err := h.client.checkAnswer(&ballots[i], c, i, m, attestations, ranges); err != nil {
+	ballots, row := make([]ballot[Answer], c.rows.Len()), 0
+	for _, m := range response.Answers {
+		stated := &ballots[row]
+		if err := h.client.checkAnswer(stated, c, row, m, attestations, ranges); err != nil {
 			return nil, falsify(err)
 		}
+		proved := attestationOf(&stated.value) != nil
+		for i := range m.Repeats {
+			row++
+			ballots[row] = *stated
+			if proved {
+				ballots[row].value.Salt = *c.salt(row)
+				h.client.attachProof(&ballots[row].value, &ranges[*m.Attestation], m.Index+1+i)
+			}
+		}
+		row++
 	}
 	return ballots, nil
+}
+
+// answersAll reports whether a response has an answer for each of so many rows. Only one that a range proves may repeat.
+func answersAll(response *pb.SubmitResponse, rows int) bool {
+	var answered uint64
+	for _, m := range response.Answers {
+		if m.Repeats > 0 && (m.Attestation == nil || len(response.RangePaths) == 0) {
+			return false
+		}
+		answered += 1 + uint64(m.Repeats)
+	}
+	return answered == uint64(rows)
 }
 
 // answerIn returns the answer that a message states, and that its proof must be of.
@@ -182,7 +219,7 @@ func (c *Client) checkAnswer(b *ballot[Answer], sent *cargo, row int, m *pb.Answ
 		return err
 	}
 	a.Answer = stated
-	a.Salt = sent.salt(row)
+	a.Salt = *sent.salt(row)
 	// An answer is news, so no retired key may count. It may have been signed just before a handover.
 	named := attestations[*m.Attestation].Epoch
 	var epoch uint32
@@ -191,7 +228,7 @@ func (c *Client) checkAnswer(b *ballot[Answer], sent *cargo, row int, m *pb.Answ
 		epoch = max(named, network.Epoch())
 		a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
 		a.Proof.Epoch = epoch
-		err = network.VerifyAnswer(sent.salted(row, new(protocol.Obligation)), a.Answer, a.Proof)
+		err = network.VerifyAnswer(sent.salted(row), a.Answer, a.Proof)
 	} else {
 		r := &ranges[*m.Attestation]
 		epoch = r.attestation.Epoch

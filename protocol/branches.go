@@ -163,6 +163,9 @@ func (n *Network) ListsFailuresOnce() bool { return n.ProtocolVersion() >= 4 }
 // RecordsBriefChoices reports whether the council's audit log says only which side each exclusion blames, and leaves the amount for an audit to work out.
 func (n *Network) RecordsBriefChoices() bool { return n.ProtocolVersion() >= 4 }
 
+// TakesSpeltRows reports whether every authority reads a call's rows as they are signed, and can give one answer for many. Nothing replicated depends on that.
+func (n *Network) TakesSpeltRows() bool { return n.ProtocolVersion() >= 4 }
+
 // TakesKinds reports whether a trade may be a free delivery or a payment alone.
 func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }
 

@@ -35,14 +35,6 @@ func (b *Bundle) Leaves(count int, trade func(int) *Obligation) []Hash {
 	return sumsOf(count, func(item []byte, i int) []byte { return b.appendLeaf(item, trade(i)) })
 }
 
-// AnswerLeaves returns the [Leaf] of what [AppendAnswer] gives for each of so many answers.
-func AnswerLeaves(count int, answered func(int) (*Obligation, Answer)) []Hash {
-	return sumsOf(count, func(b []byte, i int) []byte {
-		o, answer := answered(i)
-		return AppendAnswer(append(b, 0), o, answer) // The first byte is zero, as in every leaf.
-	})
-}
-
 // sumsOf returns the hashes of so many messages.
 func sumsOf(count int, appendMessage func(b []byte, i int) []byte) []Hash {
 	sums := make([]Hash, count)

@@ -120,6 +120,7 @@ const (
 	shapeMark  = 2 // The shape follows it.
 	timingMark = 4 // The timing follows it.
 	venueMark  = 3 // The venue's name follows it.
+	lastMark   = sideMark
 )
 
 // Append appends the obligation's encoding: its identity, its terms, then both signatures, or its one sender's, or its salt.
@@ -145,28 +146,41 @@ func (o *Obligation) appendSignatures(b []byte) []byte {
 }
 
 // ReadObligation undoes Append.
-func ReadObligation(r *wire.Reader) Obligation {
-	date := r.Uint32()
+func ReadObligation(r *wire.Reader) (o Obligation) {
+	o.readUnsalted(r)
+	if o.FromVenue() {
+		o.Salt = readSalt(r)
+	}
+	return o
+}
+
+// readUnsalted is ReadObligation up to the salt. It says how many bytes the reader had left before the identity, and after it.
+func (o *Obligation) readUnsalted(r *wire.Reader) (atIdentity, afterIdentity int) {
+	next := func() uint32 {
+		atIdentity = r.Len()
+		return r.Uint32()
+	}
+	date := next()
 	cancel := date == cancelMark
 	if cancel {
-		date = r.Uint32()
+		date = next()
 	}
 	var side Side
 	if date == sideMark {
 		side = ReadSide(r)
-		date = r.Uint32()
+		date = next()
 	}
 	var shape uint8
 	if date == shapeMark {
 		shape = r.Byte()
 		r.Require(shape != 0)
-		date = r.Uint32()
+		date = next()
 	}
 	var timing Timing
 	if date == timingMark {
 		timing = ReadTiming(r)
 		r.Require(timing != Timing{})
-		date = r.Uint32()
+		date = next()
 	}
 	var venue string
 	if date == venueMark {
@@ -174,29 +188,23 @@ func ReadObligation(r *wire.Reader) Obligation {
 		r.Require(venue != "")
 		date = r.Uint32()
 	}
-	o := Obligation{
-		Identity: Identity{
-			TradeDate: Date(date),
-			Buyer:     r.Text(),
-			Seller:    r.Text(),
-			TradeID:   r.Text(),
-			Venue:     venue,
-		},
-		Terms:  readTerms(r, shape, timing),
-		Cancel: cancel,
-		Side:   side,
-	}
+	*o = Obligation{}
+	o.Cancel = cancel
+	o.Side = side
+	o.Venue = venue
+	o.TradeDate = Date(date)
+	o.Buyer = r.Text()
+	o.Seller = r.Text()
+	o.TradeID = r.Text()
+	afterIdentity = r.Len()
+	o.Terms = readTerms(r, shape, timing)
 	if o.OneSided() {
 		*o.Signature(side.From) = r.Signature()
-		return o
+	} else if !o.FromVenue() {
+		o.BuyerSignature = r.Signature()
+		o.SellerSignature = r.Signature()
 	}
-	if o.FromVenue() {
-		o.Salt = readSalt(r)
-		return o
-	}
-	o.BuyerSignature = r.Signature()
-	o.SellerSignature = r.Signature()
-	return o
+	return atIdentity, afterIdentity
 }
 
 // ObligationDigest returns what the buyer and the seller each sign, or what the sender of a one-sided row does.

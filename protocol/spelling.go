@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol/hashes"
 )
 
@@ -17,12 +18,17 @@ type Spelling struct {
 
 // A spelt row lies from start to end in the text. Its identity is a part of that.
 type spelt struct {
-	start, identity, afterIdentity, end uint32
-	form                                rowForm
+	start, end int
+	// These count from the start. A row is far shorter than 4 GB, since a call is.
+	identity, afterIdentity uint32
+	form                    rowForm
 }
 
 // A rowForm is what the leaf of an answer must know of its row, beside the row's bytes.
 type rowForm struct{ fromVenue, oneSided, laterTerms bool }
+
+// UsualSpelling is a little more than the bytes that a venue's trade usually takes.
+const UsualSpelling = 72
 
 func formOf(o *Obligation) rowForm {
 	return rowForm{fromVenue: o.FromVenue(), oneSided: o.OneSided(), laterTerms: o.HasLaterTerms()}
@@ -39,18 +45,111 @@ func (s *Spelling) Len() int { return len(s.rows) }
 
 // Add appends a row of any kind.
 func (s *Spelling) Add(o *Obligation) {
-	row := spelt{start: uint32(len(s.text)), form: formOf(o)}
+	row := spelt{start: len(s.text), form: formOf(o)}
 	b := s.text
 	if o.Cancel {
 		b = append(b, cancelMark)
 	}
 	b = o.appendMarked(b)
-	row.identity = uint32(len(b))
+	row.identity = uint32(len(b) - row.start)
 	b = o.Identity.Append(b)
-	row.afterIdentity = uint32(len(b))
+	row.afterIdentity = uint32(len(b) - row.start)
 	s.text = o.appendSignatures(o.appendTerms(b))
-	row.end = uint32(len(s.text))
+	row.end = len(s.text)
 	s.rows = append(s.rows, row)
+}
+
+// AddFrom appends a row of another spelling.
+func (s *Spelling) AddFrom(other *Spelling, row int) {
+	copied := other.rows[row]
+	copied.start = len(s.text)
+	s.text = append(s.text, other.text[other.rows[row].start:copied.end]...)
+	copied.end = len(s.text)
+	s.rows = append(s.rows, copied)
+}
+
+// Size returns how many bytes a row takes.
+func (s *Spelling) Size(row int) int { return s.rows[row].end - s.rows[row].start }
+
+// Bytes returns the rows end to end, for [ParseSpelling]. The caller must not change them.
+func (s *Spelling) Bytes() []byte {
+	size := 0
+	for row := range s.rows {
+		size += s.Size(row)
+	}
+	if size == len(s.text) {
+		return s.text
+	}
+	text := make([]byte, 0, size)
+	for _, row := range s.rows {
+		text = append(text, s.text[row.start:row.end]...)
+	}
+	return text
+}
+
+// ParseSpelling undoes Bytes for at most so many rows, and shows each to visit. It shares memory with the text. Beside an error it returns the rows that it has read.
+func ParseSpelling(text []byte, most int, visit func(*Obligation)) (*Spelling, error) {
+	s := &Spelling{text: text, rows: make([]spelt, 0, min(most, 1+2*len(text)/UsualSpelling))}
+	r := wire.NewTextReader(text)
+	var o Obligation
+	for r.Len() > 0 && len(s.rows) < most {
+		left := r.Len()
+		atIdentity, afterIdentity := o.readUnsalted(r)
+		if r.Failed() {
+			break
+		}
+		s.rows = append(s.rows, spelt{
+			start: len(text) - left, end: len(text) - r.Len(), identity: uint32(left - atIdentity), afterIdentity: uint32(left - afterIdentity), form: formOf(&o),
+		})
+		visit(&o)
+	}
+	return s, r.Done()
+}
+
+// Read makes o a row that [Obligation.ReadsBack], without its salt. It returns o.
+func (s *Spelling) Read(row int, o *Obligation) *Obligation {
+	o.readUnsalted(wire.NewTextReader(s.text[s.rows[row].start:s.rows[row].end]))
+	return o
+}
+
+// ReadsBack reports whether the row can be read from its spelling. One that cannot is wrong in itself.
+func (o *Obligation) ReadsBack() bool {
+	return o.TradeDate > lastMark && (!o.OneSided() || o.Side.readsBack())
+}
+
+func (s *Side) readsBack() bool {
+	r := wire.NewReader(s.AppendSide(make([]byte, 0, 128)))
+	return ReadSide(r) == *s && r.Done() == nil
+}
+
+// FromVenues lists the rows that are FromVenue.
+func (s *Spelling) FromVenues() (rows []int) {
+	for i := range s.rows {
+		if s.rows[i].form.fromVenue {
+			rows = append(slices.Grow(rows, len(s.rows)-i), i)
+		}
+	}
+	return rows
+}
+
+// ShardsOfSpelt returns the [Network.Shard] of each row. It asks for those identities whose trade ids may be pairs'.
+func (n *Network) ShardsOfSpelt(s *Spelling, identity func(row int) *Identity) []int {
+	shards := make([]int, s.Len())
+	if n.Shards == 1 {
+		return shards
+	}
+	var sums [256]Hash
+	for first := 0; first < len(shards); first += len(sums) {
+		some := s.Slice(first, min(first+len(sums), len(shards)))
+		some.IdentityHashes(sums[:some.Len()])
+		for i, row := range some.rows {
+			shards[first+i] = n.ShardOf(sums[i])
+			if int(row.afterIdentity-row.identity) > PairIDSize {
+				shards[first+i] = n.Shard(identity(first + i))
+			}
+		}
+	}
+	return shards
 }
 
 // A PlainHead is how the identities of one venue and trade date begin.
@@ -63,15 +162,15 @@ func (n *Network) PlainHead(venue Venue, date Date) PlainHead {
 
 // AddPlain is Add for a venue's trade that has no optional term. None of its texts may be longer than [MaxName].
 func (s *Spelling) AddPlain(head PlainHead, buyer, seller string, tradeID []byte, isin string, quantity, cash uint64) {
-	start := uint32(len(s.text))
+	start := len(s.text)
 	b := append(s.text, head...)
 	b = append(append(b, byte(len(buyer))), buyer...)
 	b = append(append(b, byte(len(seller))), seller...)
 	b = append(append(b, byte(len(tradeID))), tradeID...)
-	afterIdentity := uint32(len(b))
+	afterIdentity := uint32(len(b) - start)
 	b = append(append(b, byte(len(isin))), isin...)
 	s.text = binary.AppendUvarint(binary.AppendUvarint(b, quantity), cash)
-	s.rows = append(s.rows, spelt{start: start, identity: start, afterIdentity: afterIdentity, end: uint32(len(s.text)), form: rowForm{fromVenue: true}})
+	s.rows = append(s.rows, spelt{start: start, end: len(s.text), afterIdentity: afterIdentity, form: rowForm{fromVenue: true}})
 }
 
 // Slice returns the rows from one up to another. They share the text, so nothing may be added to them.
@@ -79,8 +178,11 @@ func (s *Spelling) Slice(from, to int) *Spelling {
 	return &Spelling{text: s.text, rows: s.rows[from:to]}
 }
 
-// Pick is Slice for any of the rows.
+// Pick is Slice for any of the rows, which must rise.
 func (s *Spelling) Pick(rows []int) *Spelling {
+	if len(rows) == len(s.rows) {
+		return s
+	}
 	picked := &Spelling{text: s.text, rows: make([]spelt, len(rows))}
 	for i, row := range rows {
 		picked.rows[i] = s.rows[row]
@@ -90,7 +192,9 @@ func (s *Spelling) Pick(rows []int) *Spelling {
 
 // IdentityHashes sets each of sums to the [Identity.Hash] of its row.
 func (s *Spelling) IdentityHashes(sums []Hash) {
-	hashes.Build(sums, nil, func(b []byte, i int) []byte { return append(b, s.text[s.rows[i].identity:s.rows[i].afterIdentity]...) })
+	hashes.Build(sums, nil, func(b []byte, i int) []byte {
+		return append(b, s.text[s.rows[i].start:][s.rows[i].identity:s.rows[i].afterIdentity]...)
+	})
 }
 
 // BundleLeaves sets each of leaves to the [Bundle.Leaf] of its row, under a seed. The rows must be FromVenue.

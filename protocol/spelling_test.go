@@ -8,10 +8,11 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/mutate"
 )
 
-func TestASpellingHasTheHashesOfItsRows(t *testing.T) {
-	net := cast.New(cast.WithVenues).Net
+// spellable returns rows of every form. Each seventh, from the first, is plain.
+func spellable() []protocol.Obligation {
 	plain := protocol.Obligation{
 		Identity: protocol.Identity{TradeDate: cast.Today, Buyer: "ada", Seller: strings.Repeat("b", protocol.MaxName), TradeID: "T1", Venue: cast.Venues[1]},
 		Terms:    protocol.Terms{ISIN: "GILT", Quantity: 1 << 62, Cash: 127},
@@ -25,8 +26,41 @@ func TestASpellingHasTheHashesOfItsRows(t *testing.T) {
 	signed.SellerSignature[4] = 2
 	free := signed
 	free.Kind = protocol.FreeDelivery
-	rows := slices.Repeat([]protocol.Obligation{plain, shaped, signed, free, plain.Cancellation(), signed.AsSide(protocol.SellerParty, "S"), plain}, 5)
+	return slices.Repeat([]protocol.Obligation{plain, shaped, signed, free, plain.Cancellation(), signed.AsSide(protocol.SellerParty, "S"), plain}, 5)
+}
 
+// An origin checks a bundle by the bytes that came, and its peers by the rows that those were read as. They must never disagree.
+func FuzzParseSpelling(f *testing.F) {
+	check := func(t testing.TB, text []byte) {
+		var again protocol.Spelling
+		parsed, err := protocol.ParseSpelling(text, 8, again.Add)
+		if err != nil {
+			return
+		}
+		got, want := make([]protocol.Hash, parsed.Len()), make([]protocol.Hash, parsed.Len())
+		parsed.IdentityHashes(got)
+		again.IdentityHashes(want)
+		if !slices.Equal(again.Bytes(), text) || !slices.Equal(got, want) || !slices.Equal(parsed.FromVenues(), again.FromVenues()) {
+			t.Fatalf("%x is read as the rows %x", text, again.Bytes())
+		}
+	}
+	var s protocol.Spelling
+	for i, o := range spellable()[:7] {
+		s.Add(&o)
+		o.Salt = protocol.Salt{}
+		if read := s.Read(i, new(protocol.Obligation)); !o.ReadsBack() || !slices.Equal(read.Append(nil), o.Append(nil)) {
+			f.Errorf("%+v is read as %+v", o, read)
+		}
+	}
+	f.Add(s.Bytes())
+	for damaged := range mutate.Each(s.Bytes()) {
+		check(f, damaged)
+	}
+	f.Fuzz(func(t *testing.T, text []byte) { check(t, text) })
+}
+
+func TestASpellingHasTheHashesOfItsRows(t *testing.T) {
+	net, rows := cast.New(cast.WithVenues).Net, spellable()
 	var s protocol.Spelling
 	for i := range rows {
 		if o := &rows[i]; i%7 == 0 {

@@ -1142,8 +1142,13 @@ type SubmitRequest struct {
 	OnlyIfPrompt bool `protobuf:"varint,13,opt,name=only_if_prompt,json=onlyIfPrompt,proto3" json:"only_if_prompt,omitempty"`
 	// How many more rows the caller is holding back, and how long its oldest unanswered row has waited.
 	// Both are shown to operators. Nothing proves them, so they earn no larger share.
-	BacklogRows   uint32 `protobuf:"varint,14,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`
-	BacklogMs     uint32 `protobuf:"varint,15,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	BacklogRows uint32 `protobuf:"varint,14,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`
+	BacklogMs   uint32 `protobuf:"varint,15,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	// From protocol version 4, in place of obligations: each row's encoding, without any salt, end to end. Those are the
+	// bytes that its sender hashes anyway. If one row cannot be read, the whole call is MALFORMED.
+	SpeltRows []byte `protobuf:"bytes,16,opt,name=spelt_rows,json=speltRows,proto3" json:"spelt_rows,omitempty"`
+	// With spelt_rows and range_paths, lets one answer stand for many rows. See Answer.repeats.
+	RepeatAnswers bool `protobuf:"varint,17,opt,name=repeat_answers,json=repeatAnswers,proto3" json:"repeat_answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,9 +1232,23 @@ func (x *SubmitRequest) GetBacklogMs() uint32 {
 	return 0
 }
 
+func (x *SubmitRequest) GetSpeltRows() []byte {
+	if x != nil {
+		return x.SpeltRows
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetRepeatAnswers() bool {
+	if x != nil {
+		return x.RepeatAnswers
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each obligation, in order.
+	// One for each obligation, in order, but for those that an answer repeats for.
 	Answers []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Encoded attestations. Many answers share one.
 	Attestations [][]byte `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
@@ -1341,7 +1360,9 @@ type Answer struct {
 	Match *Match `protobuf:"bytes,8,opt,name=match,proto3" json:"match,omitempty"`
 	// Set if a one-sided row is kept to wait for the counterparty's, which is neither an acknowledgement nor a
 	// refusal. It is proved with its reason, UNMATCHED or CANCELLATION_REQUESTED.
-	Kept          *Refusal `protobuf:"bytes,9,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept *Refusal `protobuf:"bytes,9,opt,name=kept,proto3" json:"kept,omitempty"`
+	// If repeat_answers was asked for: so many rows after this one have the same answer and attestation, at the next indexes.
+	Repeats       uint32 `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1458,13 @@ func (x *Answer) GetKept() *Refusal {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *Answer) GetRepeats() uint32 {
+	if x != nil {
+		return x.Repeats
+	}
+	return 0
 }
 
 type Identity struct {
@@ -4552,7 +4580,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x05venue\x18\x01 \x01(\tR\x05venue\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x18\n" +
-	"\aomitted\x18\x04 \x01(\fR\aomitted\"\xa4\x02\n" +
+	"\aomitted\x18\x04 \x01(\fR\aomitted\"\xea\x02\n" +
 	"\rSubmitRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x128\n" +
 	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\x12*\n" +
@@ -4562,7 +4590,10 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x0eonly_if_prompt\x18\r \x01(\bR\fonlyIfPrompt\x12!\n" +
 	"\fbacklog_rows\x18\x0e \x01(\rR\vbacklogRows\x12\x1d\n" +
 	"\n" +
-	"backlog_ms\x18\x0f \x01(\rR\tbacklogMs\"\xd9\x01\n" +
+	"backlog_ms\x18\x0f \x01(\rR\tbacklogMs\x12\x1d\n" +
+	"\n" +
+	"spelt_rows\x18\x10 \x01(\fR\tspeltRows\x12%\n" +
+	"\x0erepeat_answers\x18\x11 \x01(\bR\rrepeatAnswers\"\xd9\x01\n" +
 	"\x0eSubmitResponse\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.korvane.v1.AnswerR\aanswers\x12\"\n" +
 	"\fattestations\x18\x02 \x03(\fR\fattestations\x12\x1f\n" +
@@ -4571,7 +4602,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\atrickle\x18\f \x01(\bR\atrickle\x12\x1b\n" +
 	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\x12\x1d\n" +
 	"\n" +
-	"spacing_ms\x18\x13 \x01(\rR\tspacingMs\"\xb8\x02\n" +
+	"spacing_ms\x18\x13 \x01(\rR\tspacingMs\"\xd2\x02\n" +
 	"\x06Answer\x12-\n" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x18\n" +
@@ -4581,7 +4612,9 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04path\x18\x06 \x01(\fR\x04path\x12\x1c\n" +
 	"\tforgotten\x18\a \x01(\tR\tforgotten\x12'\n" +
 	"\x05match\x18\b \x01(\v2\x11.korvane.v1.MatchR\x05match\x12'\n" +
-	"\x04kept\x18\t \x01(\v2\x13.korvane.v1.RefusalR\x04keptB\x0e\n" +
+	"\x04kept\x18\t \x01(\v2\x13.korvane.v1.RefusalR\x04kept\x12\x18\n" +
+	"\arepeats\x18\n" +
+	" \x01(\rR\arepeatsB\x0e\n" +
 	"\f_attestation\"\x88\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +

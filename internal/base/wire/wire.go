@@ -143,6 +143,11 @@ func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
 
 // UpTo takes an unsigned number that may not exceed limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
+	if len(r.rest) > 0 && uint64(r.rest[0]) <= min(limit, 0x7f) {
+		v := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.rest)
 	if v > limit || n < 1 || n > 1 && r.rest[n-1] == 0 {
 		r.Require(false)

@@ -43,29 +43,12 @@ type Batch struct {
 
 // Encode returns the batch as a blob. It must have a row.
 func (b *Batch) Encode() []byte {
-	const usualRowSize = 40
-	usualDate := b.Rows[0].TradeDate
-	rows := make([]byte, 0, len(b.Rows)*usualRowSize)
+	p := Packed{bundles: b.Bundles}
+	p.Grow(len(b.Rows))
 	for i := range b.Rows {
-		rows = b.Rows[i].append(rows, usualDate)
+		p.add(&b.Rows[i])
 	}
-	data := make([]byte, 0, 64+len(rows)+len(b.Bundles)*2*minBundleSize+b.signedRows()*len(Signatures{}))
-	data = b.Header.append(data)
-	data = wire.AppendBytes(wire.AppendUint(wire.AppendUint(data, usualDate), len(b.Rows)), rows)
-	data = wire.AppendList(data, b.Bundles, Bundle.append)
-	for i := range b.Rows {
-		data = append(data, b.Rows[i].signatureBytes()...)
-	}
-	return data
-}
-
-func (b *Batch) signedRows() (count int) {
-	for i := range b.Rows {
-		if b.Rows[i].Signatures != nil {
-			count++
-		}
-	}
-	return count
+	return p.Encode(&b.Header)
 }
 
 func (h *Header) append(b []byte) []byte {

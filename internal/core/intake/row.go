@@ -36,6 +36,11 @@ type Signatures [2 * len(edsig.Signature{})]byte
 func (s *Signatures) buyer() edsig.Signature  { return edsig.Signature(s[:len(s)/2]) }
 func (s *Signatures) seller() edsig.Signature { return edsig.Signature(s[len(s)/2:]) }
 
+func (s *Signatures) set(o *protocol.Obligation) {
+	copy(s[:], o.BuyerSignature[:])
+	copy(s[len(s)/2:], o.SellerSignature[:])
+}
+
 // of returns one party's half.
 func (s *Signatures) of(party protocol.Party) []byte {
 	if party == protocol.BuyerParty {
@@ -108,8 +113,7 @@ func SignedRows(net *protocol.Network, obligations ...protocol.Obligation) []Row
 		if !known {
 			panic("an obligation with an unknown name cannot be a row of a batch")
 		}
-		copy(signatures[i][:], o.BuyerSignature[:])
-		copy(signatures[i][len(o.BuyerSignature):], o.SellerSignature[:])
+		signatures[i].set(o)
 		row.Signatures = &signatures[i]
 		rows[i] = row
 	}

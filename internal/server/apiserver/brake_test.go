@@ -48,7 +48,7 @@ func overloadInCallsOf(t *testing.T, callRows int, cycles uint64, perRow time.Du
 	submit := func(member string, rows int) (queued time.Duration, saved bool) {
 		v := new(visit)
 		defer v.responseSent()
-		turn, err := q.awaitTurn(context.WithValue(ctx, visitKey{}, v), &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, rows)}, false)
+		turn, err := q.turnFor(context.WithValue(ctx, visitKey{}, v), &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, rows)}, false)
 		if err != nil {
 			return 0, false
 		}
@@ -161,7 +161,7 @@ func TestLightCallersCannotUseUpWhatTheBrakeLeaves(t *testing.T) {
 			for idle.For(ctx, 10*time.Millisecond) == nil {
 				v := new(visit)
 				request := &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, rows)}
-				if turn, err := q.awaitTurn(context.WithValue(ctx, visitKey{}, v), request, false); err == nil {
+				if turn, err := q.turnFor(context.WithValue(ctx, visitKey{}, v), request, false); err == nil {
 					turn.Ordered = rows
 					turn.Leave()
 					saved += rows
@@ -188,7 +188,7 @@ func TestTheBrakeCountsEachPartOfAShapedTrade(t *testing.T) {
 		saved := 0
 		for idle.For(ctx, 10*time.Millisecond) == nil {
 			v := new(visit)
-			if turn, err := q.awaitTurn(context.WithValue(ctx, visitKey{}, v), request, false); err == nil {
+			if turn, err := q.turnFor(context.WithValue(ctx, visitKey{}, v), request, false); err == nil {
 				turn.Ordered = trades
 				turn.Leave()
 				saved += trades * protocol.MaxParts

@@ -44,7 +44,7 @@ func TestAFalseBacklogWinsNoLargerShare(t *testing.T) {
 				callers.Go(func() {
 					for ctx.Err() == nil {
 						v := new(visit)
-						turn, err := q.awaitTurn(context.WithValue(ctx, visitKey{}, v), request, false)
+						turn, err := q.turnFor(context.WithValue(ctx, visitKey{}, v), request, false)
 						if err != nil {
 							idle.For(ctx, minRetryAfter)
 							continue
@@ -90,7 +90,7 @@ func TestNoCallWaitsOverASecondAndAHalfForItsTurn(t *testing.T) {
 			for member := 0; ; member++ {
 				request := &pb.SubmitRequest{Pass: &pb.Pass{Member: fmt.Sprint(member)}, Obligations: make([]*pb.Obligation, 512)}
 				began := time.Now()
-				_, err := q.awaitTurn(context.WithValue(t.Context(), visitKey{}, new(visit)), request, false)
+				_, err := q.turnFor(context.WithValue(t.Context(), visitKey{}, new(visit)), request, false)
 				if err == nil {
 					continue
 				}
@@ -116,4 +116,12 @@ func TestNoCallWaitsOverASecondAndAHalfForItsTurn(t *testing.T) {
 			}
 		})
 	})
+}
+
+func (q *Submissions) turnFor(ctx context.Context, request *pb.SubmitRequest, isVenue bool) (*Turn, error) {
+	rows, err := api.RowsOf(request)
+	if err != nil {
+		return nil, err
+	}
+	return q.awaitTurn(ctx, request, rows, isVenue)
 }

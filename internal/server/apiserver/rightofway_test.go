@@ -149,7 +149,7 @@ func entrance(s *Scheduler, room Room) func(context.Context, string, int) (func(
 	}
 	q := submissionsOf(s)
 	return func(ctx context.Context, member string, rows int) (func(), error) {
-		turn, err := q.awaitTurn(ctx, &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, rows)}, false)
+		turn, err := q.turnFor(ctx, &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, rows)}, false)
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/protocol"
 )
 
 const (
@@ -70,16 +69,16 @@ func (q *Submissions) refuseUnread(member string, bytes int) error {
 }
 
 // Enter checks the caller's auth token and the call's size, and waits for the call's turn.
-func (q *Submissions) Enter(ctx context.Context, request *pb.SubmitRequest) (*Turn, error) {
-	if err := checkCall(ctx, q.node, q.check(), request.Pass, len(request.Obligations), api.MaxRows); err != nil {
+func (q *Submissions) Enter(ctx context.Context, request *pb.SubmitRequest, rows *api.Rows) (*Turn, error) {
+	if err := checkCall(ctx, q.node, q.check(), request.Pass, rows.Len(), api.MaxRows); err != nil {
 		return nil, err
 	}
 	_, isVenue := q.node.Net().Venue(request.Pass.GetMember())
-	return q.awaitTurn(ctx, request, isVenue)
+	return q.awaitTurn(ctx, request, rows, isVenue)
 }
 
-func (q *Submissions) awaitTurn(ctx context.Context, request *pb.SubmitRequest, isVenue bool) (*Turn, error) {
-	rows, member := max(len(request.Obligations), minCost), request.Pass.GetMember()
+func (q *Submissions) awaitTurn(ctx context.Context, request *pb.SubmitRequest, sent *api.Rows, isVenue bool) (*Turn, error) {
+	rows, member := max(sent.Len(), minCost), request.Pass.GetMember()
 	defer q.meter.Report(member, request.BacklogRows, time.Duration(request.BacklogMs)*time.Millisecond)
 
 	q.mu.Lock()
@@ -93,9 +92,7 @@ func (q *Submissions) awaitTurn(ctx context.Context, request *pb.SubmitRequest, 
 	spacing := q.crowd.called(member, now)
 	q.mu.Unlock()
 	v := visitOf(ctx)
-	for _, o := range request.Obligations {
-		v.furtherParts += int(min(max(o.GetShape(), 1), protocol.MaxParts)) - 1
-	}
+	v.furtherParts += sent.FurtherParts
 	turn := &Turn{Spacing: spacing}
 	stay, err := q.admit(ctx, v, member, rows, func() int { return turn.Ordered })
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/protocol"
@@ -255,29 +256,30 @@ type screening struct {
 }
 
 // awaitsCut reports whether a row's date would be called a future one only because cuts are overdue.
-func (s *screening) awaitsCut(o protocol.Obligation) bool {
-	return s.openDate < o.TradeDate && o.TradeDate <= s.dueDate
-}
+func (s *screening) awaitsCut(date protocol.Date) bool { return s.openDate < date && date <= s.dueDate }
 
 // screen takes out of a parcel the rows that are not worth storing, and tells refuse why. Those are the rows that a
 // member's limit or an overdue cut would keep out, and the rows that save nothing once their caller's allowance is spent.
 // It returns what is left of the allowance. Usually neither is near, and no row is looked at.
 // The caller must finish the parcel once its batch is done.
-func (d *batcher) screen(p *parcel, caller string, allowance int, refuse func(row int, reason protocol.Reason)) int {
+func (d *batcher) screen(p *parcel, sent *api.Rows, caller string, allowance int, refuse func(row int, reason protocol.Reason)) int {
 	call := screening{net: d.node.Net(), caller: caller, allowance: allowance}
 	call.usable = d.portions.usable(call.net, allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
 	if call.net.MeasuresOutages() {
 		_, call.openDate = call.net.Window(d.closed.Load() + 1)
 		_, call.dueDate = call.net.Window(call.net.Due(d.node.Now()) + 1)
 	}
-	if call.usable >= len(p.rows) && !d.limitReached.Load() && (call.openDate >= call.dueDate || !slices.ContainsFunc(p.obligations, call.awaitsCut)) {
+	var scratch protocol.Obligation
+	awaitsCut := func(row int) bool { return call.awaitsCut(sent.Read(row, &scratch).TradeDate) }
+	if call.usable >= len(p.rows) && !d.limitReached.Load() && (call.openDate >= call.dueDate || !slices.ContainsFunc(p.rows, awaitsCut)) {
 		return allowance
 	}
+	obligations := sent.Obligations(p.rows)
 	var kept []int
 	for some := range slices.Chunk(upTo(len(p.rows)), apiserver.RowsPerView) {
 		d.shard.View(func(shard *intake.Shard) {
 			for _, i := range some {
-				if reason := d.admit(&call, shard, p, &p.obligations[i], shard.NoOpRowsLeft(d.node.ID.Index())); reason != protocol.OK {
+				if reason := d.admit(&call, shard, p, &obligations[i], shard.NoOpRowsLeft(d.node.ID.Index())); reason != protocol.OK {
 					refuse(p.rows[i], reason)
 				} else {
 					kept = append(kept, i)
@@ -285,8 +287,13 @@ func (d *batcher) screen(p *parcel, caller string, allowance int, refuse func(ro
 			}
 		})
 	}
-	p.rows = pick(p.rows, kept)
-	p.obligations = pick(p.obligations, kept)
+	if len(kept) < len(p.rows) {
+		p.rows = pick(p.rows, kept)
+		p.packed = intake.Packed{}
+		for _, i := range kept {
+			p.packed.Add(call.net, &obligations[i])
+		}
+	}
 	return call.allowance
 }
 
@@ -296,9 +303,9 @@ func (d *batcher) admit(call *screening, shard *intake.Shard, p *parcel, o *prot
 	switch reason, saves := shard.Preview(o, p.configVersion); {
 	case reason == protocol.ObligationLimit || reason == protocol.VenueLimit:
 		return reason
-	case reason == protocol.FutureTradeDate && call.awaitsCut(*o) && o.FromVenue():
+	case reason == protocol.FutureTradeDate && call.awaitsCut(o.TradeDate) && o.FromVenue():
 		return protocol.VenueLimit
-	case reason == protocol.FutureTradeDate && call.awaitsCut(*o):
+	case reason == protocol.FutureTradeDate && call.awaitsCut(o.TradeDate):
 		return protocol.ObligationLimit
 	case saves && d.exempt(p, o, shard.Headroom(o), exemptPlaces(call.allowance, originLeft)):
 	case call.usable > 0:

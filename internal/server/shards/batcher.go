@@ -76,7 +76,8 @@ type batcher struct {
 type batch struct {
 	configVersion uint32        // by whose keys they are signed
 	came          intake.Moment // when its first rows did
-	consignments  []consignment
+	// packed has its rows until it is sent.
+	packed intake.Packed
 	// size is the number of its rows and of its bundles' omissions.
 	rows, size int
 	// These are set when it is sent.
@@ -113,21 +114,8 @@ func newBatcher(n *replica.Node, index int, vouched *vouchedMark) (d *batcher, e
 	return d, nil
 }
 
-// A consignment is checked obligations of one call: a venue's trades with their bundle, or else rows that both parties have signed.
-type consignment struct {
-	bundle      *protocol.Bundle
-	obligations []protocol.Obligation
-}
-
-func (p consignment) size() int {
-	if p.bundle == nil {
-		return len(p.obligations)
-	}
-	return len(p.obligations) + len(p.bundle.Omitted)
-}
-
-// add puts checked obligations in a batch, and says where they start in it.
-func (d *batcher) add(configVersion uint32, p consignment) (b *batch, first int) {
+// add puts checked rows in a batch, and says where they start in it.
+func (d *batcher) add(configVersion uint32, p *intake.Packed) (b *batch, first int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, other := range d.filling {
@@ -135,7 +123,7 @@ func (d *batcher) add(configVersion uint32, p consignment) (b *batch, first int)
 			b = other
 		}
 	}
-	if b == nil || b.size+p.size() > intake.MaxBatch {
+	if b == nil || b.size+p.Size() > intake.MaxBatch {
 		b = &batch{configVersion: configVersion, ordered: make(chan struct{}), done: make(chan struct{})}
 		if now := d.now.Load(); now != nil {
 			b.came = *now
@@ -143,9 +131,9 @@ func (d *batcher) add(configVersion uint32, p consignment) (b *batch, first int)
 		d.filling = append(d.filling, b)
 	}
 	first = b.rows
-	b.consignments = append(b.consignments, p)
-	b.rows += len(p.obligations)
-	b.size += p.size()
+	b.packed.Join(p)
+	b.rows += p.Len()
+	b.size += p.Size()
 	select {
 	case d.wake <- struct{}{}:
 	default:
@@ -239,16 +227,12 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	ctx, b.giveUp = context.WithCancel(ctx)
 	defer b.giveUp()
 	header := intake.Header{Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Cycle: b.cycle, ConfigVersion: b.configVersion, Came: b.came}
-	whole := intake.Batch{Header: header, Rows: make([]intake.Row, 0, b.rows)}
-	for _, p := range b.consignments {
-		whole.Add(n.Net(), p.bundle, p.obligations...)
-	}
-	data := whole.Encode()
+	data := b.packed.Encode(&header)
 	hash := sha256.Sum256(data)
 	d.mu.Lock()
 	d.sent[hash] = b
 	d.races.begin(hash)
-	b.consignments = nil
+	b.packed = intake.Packed{}
 	d.mu.Unlock()
 	defer func() {
 		d.mu.Lock()

@@ -20,7 +20,7 @@ type callBundle struct {
 }
 
 // examineBundle checks the signature of a call's bundle, if it has one.
-func (s *Service) examineBundle(ctx context.Context, request *pb.SubmitRequest, obligations []protocol.Obligation) (*callBundle, error) {
+func (s *Service) examineBundle(ctx context.Context, request *pb.SubmitRequest, rows *api.Rows) (*callBundle, error) {
 	if request.Bundle == nil {
 		return nil, nil
 	}
@@ -28,13 +28,9 @@ func (s *Service) examineBundle(ctx context.Context, request *pb.SubmitRequest, 
 	var malformed error
 	err := s.set.checkers.Do(ctx, request.Pass.Member, func() {
 		c.bundle, malformed = api.ToBundle(request.Bundle)
-		c.rows = make([]int, 0, len(obligations))
-		for i := range obligations {
-			if obligations[i].FromVenue() {
-				c.rows = append(c.rows, i)
-			}
-		}
-		c.leaves = c.bundle.Leaves(len(c.rows), func(i int) *protocol.Obligation { return &obligations[c.rows[i]] })
+		c.rows = rows.Spelling().FromVenues()
+		c.leaves = make([]protocol.Hash, len(c.rows))
+		rows.Spelling().Pick(c.rows).BundleLeaves(c.leaves, c.bundle.Seed)
 		c.found = c.net.ExamineBundle(&c.bundle, c.leaves)
 	})
 	if malformed != nil {
@@ -43,39 +39,13 @@ func (s *Service) examineBundle(ctx context.Context, request *pb.SubmitRequest, 
 	return c, err
 }
 
-// examine says what is wrong with each row in itself. The rows of a bundle have no signatures to check.
-func (s *Service) examine(caller string, rows []protocol.Obligation, c *callBundle) []protocol.Finding {
-	if c == nil {
-		return s.examiner.Do(caller, rows)
-	}
-	findings := make([]protocol.Finding, len(rows))
-	var signed []int
-	for i := range rows {
-		if rows[i].FromVenue() {
-			findings[i] = c.examine(&rows[i])
-		} else {
-			signed = append(signed, i)
-		}
-	}
-	if len(signed) > 0 {
-		for j, found := range s.examiner.Do(caller, pick(rows, signed)) {
-			findings[signed[j]] = found
-		}
-	}
-	return findings
-}
-
-func (c *callBundle) examine(o *protocol.Obligation) protocol.Finding {
-	if c.found.Reason != protocol.OK {
-		return c.found
-	}
-	return protocol.Finding{Reason: c.net.CheckBundled(&c.bundle, o), ConfigVersion: c.found.ConfigVersion}
-}
-
 // keep returns the bundle for only some of the call's rows, or nil if it covers none of them.
 func (c *callBundle) keep(rows []int) *protocol.Bundle {
 	if c == nil {
 		return nil
+	}
+	if len(rows) > 0 && slices.Equal(rows, c.rows) {
+		return new(c.bundle)
 	}
 	kept := make([]int, 0, len(rows))
 	for _, row := range rows {

@@ -51,9 +51,9 @@ type split struct {
 	shard []int // of each row
 }
 
-func (set *Set) split(rows int, identity func(row int) *protocol.Identity) (split, error) {
-	net := set.node.Net()
-	s := split{shard: net.ShardsOf(rows, identity), here: make([]int, 0, rows)}
+// split divides rows, given the shard of each.
+func (set *Set) split(shards []int) (split, error) {
+	s := split{shard: shards, here: make([]int, 0, len(shards))}
 	looked, workers := make([]bool, len(set.batchers)), make([]*connect.Client, len(set.batchers))
 	for row, shard := range s.shard {
 		if !looked[shard] {

@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/protocol"
 )
@@ -60,7 +61,7 @@ type parcel struct {
 	configVersion     uint32
 	bundled           bool
 	rows              []int
-	obligations       []protocol.Obligation
+	packed            intake.Packed // has those rows, until a batch does
 	exemptions        []protocol.SideID
 	drawn, lastPlaces int64 // how many of its rows came from the caller's portion, and took its last places
 	batcher           *batcher
@@ -77,72 +78,109 @@ func parcelFor(parcels *[]parcel, configVersion uint32, bundled bool) *parcel {
 	return &(*parcels)[i]
 }
 
-// subset is pick for rising rows. It makes no copy if those are all, as in the SDK's calls.
-func subset(obligations []protocol.Obligation, rows []int) []protocol.Obligation {
-	if len(rows) == len(obligations) {
-		return obligations
+// sort puts some rows of a call in parcels, by shard, and tells refuse of those that are wrong in themselves.
+func (s *Service) sort(caller string, call *api.Rows, rows split, c *callBundle, refuse func(row int, reason protocol.Reason)) [][]parcel {
+	parcels := make([][]parcel, len(s.set.batchers))
+	signed := rows.here
+	if c != nil {
+		signed = nil
+		var o protocol.Obligation
+		for i, row := range rows.here {
+			if !call.Read(row, &o).FromVenue() {
+				signed = append(signed, row)
+				continue
+			}
+			if c.found.Reason != protocol.OK {
+				refuse(row, c.found.Reason)
+				continue
+			}
+			p := parcelFor(&parcels[rows.shard[row]], c.found.ConfigVersion, true)
+			if i == 0 { // The SDK's calls make one parcel.
+				p.rows = make([]int, 0, len(rows.here))
+				p.packed.Grow(len(rows.here))
+			}
+			if reason := p.packed.AddBundled(c.net, &c.bundle, &o); reason != protocol.OK {
+				refuse(row, reason)
+			} else {
+				p.rows = append(p.rows, row)
+			}
+		}
 	}
-	return pick(obligations, rows)
+	if len(signed) == 0 {
+		return parcels
+	}
+	obligations := call.Obligations(signed)
+	findings := s.examiner.Do(caller, obligations)
+	net := s.set.node.Net() // It is no earlier than the one in which they were examined.
+	for i, row := range signed {
+		if findings[i].Reason != protocol.OK {
+			refuse(row, findings[i].Reason)
+			continue
+		}
+		p := parcelFor(&parcels[rows.shard[row]], findings[i].ConfigVersion, false)
+		p.rows = append(p.rows, row)
+		p.packed.Add(net, &obligations[i])
+	}
+	return parcels
 }
 
 // Submit saves obligations, and returns five authorities' answer to each.
 func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
-	if err := s.admitAfterStart(ctx, request.Obligations); err != nil {
-		return nil, err
-	}
-	turn, err := s.Submissions.Enter(ctx, request)
+	call, err := api.RowsOf(request)
 	if err != nil {
 		return nil, err
 	}
-	obligations := make([]protocol.Obligation, len(request.Obligations))
-	for i, o := range request.Obligations {
-		obligations[i] = api.ToObligation(o)
+	if err := s.admitAfterStart(ctx, call); err != nil {
+		return nil, err
+	}
+	turn, err := s.Submissions.Enter(ctx, request, call)
+	if err != nil {
+		return nil, err
 	}
 
-	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations)), QueuedMs: uint32(turn.Queued.Milliseconds())}
+	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, call.Len()), QueuedMs: uint32(turn.Queued.Milliseconds())}
 	response.SpacingMs = uint32(turn.Spacing.Milliseconds())
-	rows, err := s.set.split(len(obligations), func(row int) *protocol.Identity { return &obligations[row].Identity })
+	identity := func(row int) *protocol.Identity { return &call.Read(row, new(protocol.Obligation)).Identity }
+	rows, err := s.set.split(s.set.node.Net().ShardsOfSpelt(call.Spelling(), identity))
 	if err != nil {
 		turn.Leave()
 		return nil, err
 	}
-	bundle, err := s.examineBundle(ctx, request, obligations)
+	bundle, err := s.examineBundle(ctx, request, call)
 	if err != nil {
 		turn.Leave()
 		return nil, err
 	}
 	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
-		theirs, err := worker.Submit(ctx, &pb.SubmitRequest{
-			Pass: request.Pass, Obligations: pick(request.Obligations, rows), Bundle: bundle.message(rows), RangePaths: request.RangePaths,
+		passed := &pb.SubmitRequest{
+			Pass: request.Pass, Bundle: bundle.message(rows), RangePaths: request.RangePaths,
 			OnlyIfPrompt: request.OnlyIfPrompt, BacklogRows: request.BacklogRows, BacklogMs: request.BacklogMs,
-		})
+		}
+		call.Load(passed, rows)
+		theirs, err := worker.Submit(ctx, passed)
 		return func() { mergeAnswers(response, theirs, rows) }, err
 	})
 	answered := s.set.node.Monitor.Intake.Admit(len(rows.here)) // A worker counts the rows that are passed on to it.
-	net, parcels := s.set.node.Net(), make([][]parcel, len(s.set.batchers))
-	for j, found := range s.examine(request.Pass.Member, subset(obligations, rows.here), bundle) {
-		i := rows.here[j]
-		if found.Reason != protocol.OK {
-			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, found.Reason), "")}
-			continue
-		}
-		p := parcelFor(&parcels[rows.shard[i]], found.ConfigVersion, obligations[i].FromVenue())
-		p.rows = append(p.rows, i)
-	}
+	net := s.set.node.Net()
+	parcels := s.sort(request.Pass.Member, call, rows, bundle, func(row int, reason protocol.Reason) {
+		response.Answers[row] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, reason), "")}
+	})
 	var sent []parcel
 	allowance := s.allowances.left(request.Pass.Member, time.Now())
 	for shard := range parcels {
 		for _, p := range parcels[shard] {
-			p.obligations = subset(obligations, p.rows)
-			allowance = s.set.batchers[shard].screen(&p, request.Pass.Member, allowance, func(row int, reason protocol.Reason) {
+			allowance = s.set.batchers[shard].screen(&p, call, request.Pass.Member, allowance, func(row int, reason protocol.Reason) {
 				response.Answers[row] = &pb.Answer{Refusal: api.Refusal(reason, "")}
 			})
 			if len(p.rows) == 0 {
 				continue
 			}
-			p.batch, p.first = s.set.batchers[shard].add(p.configVersion, consignment{bundle: bundle.keep(p.rows), obligations: p.obligations})
+			if p.bundled {
+				p.packed.Cover(bundle.keep(p.rows))
+			}
+			p.batch, p.first = s.set.batchers[shard].add(p.configVersion, &p.packed)
 			p.batcher = s.set.batchers[shard]
-			p.obligations = nil // The batch lets go of them once it is sent.
+			p.packed = intake.Packed{}
 			sent = append(sent, p)
 		}
 	}
@@ -189,9 +227,10 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		if err := apiserver.AwaitCovered(ctx, s.set.node, height); err != nil {
 			return nil, err
 		}
-		p.answer(response, request.RangePaths)
+		p.answer(response, request)
 		response.Trickle = p.batcher.trickle.trickling(s.set.node.Now())
 	}
+	response.Answers = slices.DeleteFunc(response.Answers, func(a *pb.Answer) bool { return a == nil }) // An earlier one repeats for those.
 	return response, nil
 }
 
@@ -235,18 +274,34 @@ func (p parcel) saved() (count int) {
 	return count
 }
 
-func (p parcel) answer(response *pb.SubmitResponse, rangePaths bool) {
+func (p parcel) answer(response *pb.SubmitResponse, request *pb.SubmitRequest) {
+	rangePaths := request.RangePaths
 	attestation := uint32(len(response.Attestations))
 	response.Attestations = append(response.Attestations, p.batch.attestation.Append(nil))
 	if rangePaths {
 		response.RangePaths = append(response.RangePaths, api.FromPath(p.batch.answered.Tree.RangePath(p.first, len(p.rows))))
 	}
-	messages := make([]pb.Answer, len(p.rows))
+	answers := p.batch.answered.Answers[p.first:]
+	mayRepeat := rangePaths && request.RepeatAnswers && len(request.SpeltRows) > 0
+	repeats := func(i int) bool {
+		return mayRepeat && i > 0 && p.rows[i] == p.rows[i-1]+1 && answers[i] == answers[i-1]
+	}
+	stated := make([]int, 0, len(p.rows))
+	for i := range p.rows {
+		if !repeats(i) {
+			stated = append(stated, i)
+		}
+	}
+	messages := make([]pb.Answer, len(stated))
 	var refusal *pb.Refusal // Answers with the same reason share it, as half of all sides do.
 	var refused protocol.Answer
-	for i, row := range p.rows {
-		index := p.first + i
-		a, m := &p.batch.answered.Answers[index], &messages[i]
+	for number, i := range stated {
+		row, index, next := p.rows[i], p.first+i, len(p.rows)
+		if number+1 < len(stated) {
+			next = stated[number+1]
+		}
+		a, m := &answers[i], &messages[number]
+		m.Repeats = uint32(next - i - 1)
 		if a.Reason != protocol.OK {
 			if a.Reason != refused.Reason || a.Differs != refused.Differs {
 				refused = *a

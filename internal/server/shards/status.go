@@ -31,7 +31,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	for i, id := range request.Identities {
 		identities[i] = api.ToIdentity(id)
 	}
-	rows, err := s.set.split(len(identities), func(row int) *protocol.Identity { return &identities[row] })
+	rows, err := s.set.split(s.set.node.Net().ShardsOf(len(identities), func(row int) *protocol.Identity { return &identities[row] }))
 	if err != nil {
 		return nil, err
 	}

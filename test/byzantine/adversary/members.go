@@ -88,6 +88,7 @@ type falseClearing struct {
 }
 
 func (s *falseClearing) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	api.Unspell(request)
 	response := new(pb.SubmitResponse)
 	switch (s.turn.Add(1) - 1) % 4 {
 	case 0: // It refuses good rows.
