@@ -265,3 +265,67 @@ func (c *cluster) signBundle(request *pb.SubmitRequest) {
 	digest, _ := c.net.BundleDigest(&bundle, leaves)
 	request.Bundle.Signature = new(c.sign(stolen, digest))[:]
 }
+
+// spelt returns a request with its rows spelt out.
+func spelt(request *pb.SubmitRequest) *pb.SubmitRequest {
+	request.SpeltRows = must(api.RowsOf(request)).Spelling().Bytes()
+	request.Obligations = nil
+	request.RangePaths = true
+	request.RepeatAnswers = true
+	return request
+}
+
+func TestSpeltRowsAreHeldToAllThatMessagesAre(t *testing.T) {
+	t.Parallel()
+	c := startWithVenues(t)
+	l := c.dial(t, authority, binary)
+	var trades []protocol.Obligation
+	for i := range 60 {
+		trades = append(trades, c.venueTrade(stolen, mallory, bob, i))
+	}
+	trades[3].Cash = 0
+	trades[4].Buyer = "nobody"
+	trades[5].Seller = trudy
+	trades[6].Venue = rival
+	trades[7].TradeDate = trades[7].TradeDate.AddDays(-1)
+	trades[8].TradeID = "\x00"
+	trades[9].ISIN = protocol.CashName
+	mixed := func() *pb.SubmitRequest {
+		request := c.bundled(stolen, trades...)
+		request.Obligations = slices.Insert(request.Obligations, 20,
+			api.FromObligation(new(c.signTrade(c.trade(mallory, trudy, "signed"), mallory, trudy))), api.FromObligation(new(c.signTrade(c.trade(mallory, bob, "forged"), mallory, trudy))))
+		return request
+	}
+	var got []*pb.Answer
+	stated := must(l.Submit(t.Context(), spelt(mixed()))).Answers
+	for _, a := range stated {
+		got = append(got, slices.Repeat([]*pb.Answer{a}, 1+int(a.Repeats))...)
+	}
+	want := must(l.Submit(t.Context(), mixed())).Answers
+	if len(got) != len(want) {
+		t.Fatalf("%d rows are answered, not %d", len(got), len(want))
+	}
+	for i := range want {
+		if got[i].Refusal.GetReason() != want[i].Refusal.GetReason() || got[i].Cycle != want[i].Cycle {
+			t.Errorf("row %d has the answer %v when it is spelt, and %v in a message", i, got[i], want[i])
+		}
+	}
+
+	good := func() *pb.SubmitRequest { return spelt(c.bundled(stolen, trades[0])) }
+	repriced := good()
+	repriced.SpeltRows[len(repriced.SpeltRows)-1] ^= 2
+	refusedRow(t, "another price", must(l.Submit(t.Context(), repriced)).Answers[0].Refusal, protocol.BadSignature)
+	for what, bad := range map[string]struct {
+		spoil func(*pb.SubmitRequest)
+		want  protocol.Reason
+	}{
+		"a row cut short": {want: protocol.Malformed, spoil: func(q *pb.SubmitRequest) { q.SpeltRows = q.SpeltRows[:len(q.SpeltRows)-1] }},
+		"both forms":      {want: protocol.Malformed, spoil: func(q *pb.SubmitRequest) { q.Obligations = mixed().Obligations }},
+		"too many rows":   {want: protocol.TooLarge, spoil: func(q *pb.SubmitRequest) { q.SpeltRows = slices.Repeat(q.SpeltRows, api.MaxRows+1) }},
+	} {
+		request := good()
+		bad.spoil(request)
+		_, err := l.Submit(t.Context(), request)
+		refused(t, what, err, bad.want)
+	}
+}
