@@ -1,6 +1,6 @@
 // Command flood measures how much a flood of one kind of call delays settlement, on a fresh local cluster.
 //
-//	flood -program KORVANE [flags] rows|reservations|transfers|positions|statuses
+//	flood -program KORVANE [flags] rows|reservations|transfers|positions|statuses|funding|days
 //
 // It prints the time from each cut-off until an authority had both ledgers' reports of the commit, with and without the flood,
 // and the ratio of the medians. Callers call again as soon as they are answered, so they offer all that the cluster takes and more.
@@ -50,11 +50,13 @@ var calls = map[string]call{"reservations": reserve, "transfers": transfer, "pos
 func main() {
 	flag.Parse()
 	var calm, flooded []cycle
-	err := errors.New("name one of rows, reservations, transfers, positions and statuses")
+	err := errors.New("name one of rows, reservations, transfers, positions, statuses, funding and days")
 	if kind := flag.Arg(0); kind == "rows" {
 		calm, flooded, err = floodRows()
 	} else if calls[kind] != nil {
-		calm, flooded, err = floodCalls(calls[kind])
+		calm, flooded, err = floodCalls(func(*replay.Stage) call { return calls[kind] })
+	} else if readers[kind] != nil {
+		calm, flooded, err = floodCalls(readers[kind].connecting)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -94,13 +96,13 @@ func floodRows() (calm, flooded []cycle, err error) {
 	return calm, flooded, err
 }
 
-func floodCalls(call call) (calm, flooded []cycle, err error) {
+func floodCalls(callOn func(*replay.Stage) call) (calm, flooded []cycle, err error) {
 	var answered, lastMs atomic.Int64
 	flood := func(ctx context.Context, s *replay.Stage) error {
 		if err := idle.For(ctx, time.Until(s.At(float64(*cycleMs)*(float64(*cycles)+1.25)))); err != nil {
 			return err
 		}
-		began := time.Now()
+		began, call := time.Now(), callOn(s)
 		var members sync.WaitGroup
 		for i := range *callers * *each {
 			from, to := s.Member(workload.Member(i%*callers)), s.Member(workload.Member((i+1)%*callers))
@@ -118,7 +120,7 @@ func floodCalls(call call) (calm, flooded []cycle, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	fmt.Printf("the flood had %d rows a second answered\n", answered.Load()*1000/max(lastMs.Load(), 1))
+	fmt.Printf("the flood had %.1f rows a second answered\n", float64(answered.Load()*1000)/float64(max(lastMs.Load(), 1)))
 	return all[:*cycles], all[*cycles:], nil
 }
 

@@ -466,3 +466,6 @@ Two tests were changed after they failed in [the second full run](first-full-run
 
 From version 4 a proposal's tree lists an open obligation only in its first cycle and its last ([113](../113-failures-off-the-path.md)). Seed 709900149 of the simulation failed on the old rule.
 The judge's "a commit says whether anything was left out" now asks for exactly that in version 4, with no doubtful case, and is unchanged for earlier versions. The audit's planted early last day moved with its line. Neither has had a second reader.
+
+Reads are no longer held as a flood, but [rationed](../123-the-readers-share.md). `TestOnlyAFloodOfReadsGivesWayAndOnlyBriefly` is replaced by the tests in apiserver/readers_test.go, which bound what any crowd has until a cycle is settled.
+The tests of unread responses give their scheduler so many cores that no call waits for its ration. Neither change has had a second reader.

@@ -150,6 +150,9 @@ func (v *visit) serve(w http.ResponseWriter, r *http.Request) {
 	if v.known && v.size > serving.CallBytes {
 		v.call.Weigh(0) // The request is freed, and must not have the response evicted.
 	}
+	if v.known && !writes(v.procedure) && !exempt(v.member) {
+		d.scheduler.Cores(Answering).charge(v.member, time.Duration(len(response.body))*byteTime)
+	}
 	response.send(d.unsent)
 }
 
@@ -158,14 +161,14 @@ func streams(procedure string) bool {
 	return procedure == korvanev1connect.LedgerServiceWatchVerdictsProcedure || procedure == korvanev1connect.HistoryServiceReadTapeProcedure || discovery.Serves(procedure)
 }
 
-// giveWay holds a call that has just come, if it is part of a flood and settlement has the right of way.
+// giveWay holds a call that has just come: a read until its turn, and a write if it is part of a flood and settlement has the right of way.
 func (v *visit) giveWay(ctx context.Context, caller string) {
-	r := v.admissionFilter.scheduler.rightOfWay
-	if y := r.holds(caller, v.procedure, 0); y != nil {
+	s := v.admissionFilter.scheduler
+	if y := s.rightOfWay.holds(caller, v.procedure, 0); y != nil {
 		v.waitOut(ctx, y, time.Now())
 	}
-	if !writes(v.procedure) {
-		r.floods.read(caller, callTime)
+	if !writes(v.procedure) && !exempt(caller) {
+		_ = s.Cores(Answering).admit(ctx, caller, nil, callTime) // The handler sees that the caller has gone.
 	}
 }
 
@@ -210,6 +213,9 @@ func (v *visit) begin(r *http.Request) (io.Reader, error) {
 
 	if m := leadingAuthToken(message, strings.Contains(kind, "json")); m == nil {
 		v.call.Weigh(v.size)
+		if r.Method == http.MethodPost && !writes(r.URL.Path) { // A probe of health is a GET.
+			_ = v.admissionFilter.scheduler.Cores(Greeting).admit(r.Context(), v.connection.below.Address, nil, callTime) // As in giveWay.
+		}
 	} else if reason := v.admissionFilter.check(m); reason != protocol.OK {
 		return nil, api.Error(reason)
 	} else {

@@ -87,7 +87,7 @@ func API(s *Scheduler, cycles Cycles, staffing func() Staffing, register func(*c
 		server.BaseContext = func(net.Listener) context.Context { return ctx }
 		server.ConnContext = withConnection
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := server.Serve(newSecureListener(serving.NewPort(port, portLimits), tlspin.Server(n.Config.Keys.Link, n.Config.PublicAddress()))); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(newSecureListener(serving.NewPort(port, portLimits), tlspin.Server(n.Config.Keys.Link, n.Config.PublicAddress()), s.Cores(Greeting))); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

@@ -21,6 +21,8 @@ const (
 	Indexing
 	Recalling
 	RecallingTerms
+	Answering
+	Greeting
 	classCount
 )
 
@@ -30,7 +32,7 @@ var classes = [classCount]struct {
 	share float64
 	// settles says that a cycle may be waiting for it. It then waits for no other class.
 	settles bool
-	// reads says that its time counts towards a flood of reads.
+	// reads says that it comes out of the readers' share, and all but stops while a cycle settles.
 	reads bool
 }{
 	ServingTerms:   {work: "encoding a cycle's terms for other authorities", share: 0.25, settles: true},
@@ -41,6 +43,8 @@ var classes = [classCount]struct {
 	Indexing:       {work: "indexing cycles for feeds", share: 0.25, reads: true},
 	Recalling:      {work: "reading archived days for members", reads: true},
 	RecallingTerms: {work: "reading archived cycles for other authorities", settles: true},
+	Answering:      {work: "TLS, HTTP and encoding for members' reads", share: 0.25, reads: true},
+	Greeting:       {work: "handshakes, and calls without an auth token", share: 0.125, reads: true},
 }
 
 // A Room bounds the rows that calls of some kinds have in progress at one process. Calls that

@@ -34,6 +34,9 @@ func tables() string {
 		if class.settles {
 			most += ", and it never gives way"
 		}
+		if class.reads {
+			most += ", out of the readers' share"
+		}
 		fmt.Fprintf(&b, "| %s | %s |\n", class.work, most)
 	}
 	b.WriteString("\n| calls that share a room, and their rows | all callers | one caller | only for |\n| --- | --- | --- | --- |\n")

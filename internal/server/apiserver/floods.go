@@ -1,14 +1,11 @@
 package apiserver
 
 import (
-	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/internal/base/idle"
 )
 
 const (
@@ -19,10 +16,6 @@ const (
 	// A caller leaves a flood that goes on once it has kept to its share for lapsePerCaller for each caller in it, from floodLapses to flooderLapses.
 	// Each member of a large league gets round to each of seven authorities only every few seconds. Beside a small league, one who calls so seldom is its victim.
 	lapsePerCaller, flooderLapses = 25 * time.Millisecond, 10 * time.Second
-	// Reads are a flood if, in the second or two before a cut-off, they took more than this part of the cores.
-	busyPart = 8
-	// callTime is about what a call takes outside the processor's turns, for TLS, HTTP and its auth token.
-	callTime = 200 * time.Microsecond
 )
 
 // writes reports whether a procedure brings members' rows, for which a cut-off is a deadline.
@@ -35,18 +28,12 @@ func writes(procedure string) bool {
 	return false
 }
 
-// floods knows who is overloading a process, and with what. Each write is judged by itself, and all reads together.
+// floods knows who is overloading a process, and with what. Each write is judged by itself.
 //
 // No amount of writing is a flood while there is room for it.
 type floods struct {
-	cores int
-
 	mu      sync.Mutex
 	writing map[string]overuse // by procedure
-	// reading is the time that each caller's reads have taken since the last watch began.
-	reading map[string]time.Duration
-	// heavy is how much of that makes a caller part of a flood. It is zero if there is none.
-	heavy time.Duration
 }
 
 // An overuse is the excesses of one write, since it last had none for floodLapses.
@@ -70,9 +57,7 @@ type excess struct {
 	calls       int
 }
 
-func newFloods(cores int) *floods {
-	return &floods{cores: cores, writing: map[string]overuse{}, reading: map[string]time.Duration{}}
-}
+func newFloods() *floods { return &floods{writing: map[string]overuse{}} }
 
 // exceeded notes that a call was refused or kept waiting, and took its caller past its share.
 func (f *floods) exceeded(caller, procedure string) {
@@ -100,49 +85,10 @@ func (f *floods) exceeded(caller, procedure string) {
 	f.writing[procedure] = o
 }
 
-func (f *floods) read(caller string, took time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.reading[caller] += took
-}
-
-// watchReaders waits so long. If reads flood the process meanwhile, the flood is of the heaviest
-// readers who make up half of it, and of whoever comes to half as much as one of them.
-func (f *floods) watchReaders(ctx context.Context, wait time.Duration) {
-	f.mu.Lock()
-	clear(f.reading)
-	f.heavy = 0
-	f.mu.Unlock()
-	began := time.Now()
-	idle.For(ctx, wait)
-
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	var all, lighter time.Duration
-	for _, took := range f.reading {
-		all += took
-	}
-	if busyPart*all <= time.Since(began)*time.Duration(f.cores) {
-		return
-	}
-	all -= f.reading[""] // Work that is done for all callers at once is no measure of any.
-	delete(f.reading, "")
-	for _, took := range slices.Sorted(maps.Values(f.reading)) {
-		lighter += took
-		if 2*lighter > all {
-			f.heavy = took / 2
-			return
-		}
-	}
-}
-
 // includes reports whether such a call is part of a flood.
 func (f *floods) includes(caller, procedure string) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !writes(procedure) {
-		return f.heavy > 0 && f.reading[caller] >= f.heavy
-	}
 	e := f.writing[procedure].of(caller, time.Now())
 	return e.last.Sub(e.first) >= floodsAfter && e.calls >= floodCalls
 }

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,18 +12,27 @@ import (
 // A turn is charged the time that it took, within these bounds. A longer one has been waiting for something, and not working.
 const minCharge, maxCharge = 10 * time.Microsecond, 250 * time.Millisecond
 
+// maxUsers is more than there are members and peers. Only strangers' addresses come to so many.
+const maxUsers = 1 << 16
+
 // A processor runs callers' work on only some of the cores, so that however much arrives, the log and the state machines still run.
 //
 // A core that comes free goes to the class that has the fewest, and there to the caller that has had the least time, by
 // start-time fair queueing. So a caller whose work is dear, as bad signatures are, gets fewer turns and no more time.
 type processor struct {
+	cores int
 	// slots is how many cores all classes share. A class that has none may take one more.
-	slots  int
-	floods *floods
+	slots int
+	// readSlots is how many of those the classes of reads share.
+	readSlots int
 
-	mu      sync.Mutex
-	running int
-	classes [classCount]Cores
+	mu               sync.Mutex
+	running, reading int
+	classes          [classCount]Cores
+	hush             hush
+	throng           throng
+	// alarm serves the turns that wait only for their ration.
+	alarm *time.Timer
 }
 
 // Cores is one class's way to the processor.
@@ -30,11 +40,12 @@ type Cores struct {
 	processor      *processor
 	most           int
 	settles, reads bool
+	ration         ration
 
 	running, pauses int
 	// virtualTime is the furthest position from which a turn has begun.
 	virtualTime time.Duration
-	users       map[string]*coreUser // There are only so many members and peers.
+	users       map[string]*coreUser // Those that are idle are forgotten once there are very many.
 	backlogged  []*coreUser          // those that wait, in the order in which they began to
 }
 
@@ -43,34 +54,46 @@ type coreUser struct {
 	// position rises by the time that the caller has had. The lowest goes next.
 	position time.Duration
 	waiting  []chan struct{} // Each is closed when its turn begins.
+	seen     time.Time       // when it last began a read
 }
 
 // A coreTurn is one core, held by one caller.
 type coreTurn struct {
-	caller string
-	user   *coreUser
-	began  time.Time
+	user  *coreUser
+	began time.Time
 }
 
 func newProcessor(cores int) *processor {
-	p := &processor{floods: newFloods(cores), slots: max(1, cores-max(1, cores/8))}
+	p := &processor{cores: cores, slots: max(1, cores-max(1, cores/8)), readSlots: max(1, cores/readersPart)}
 	for i, class := range classes {
 		most := min(max(1, int(class.share*float64(cores))), p.slots)
-		p.classes[i] = Cores{processor: p, most: most, settles: class.settles, reads: class.reads, users: map[string]*coreUser{}}
+		p.classes[i] = Cores{
+			processor: p, most: most, settles: class.settles, reads: class.reads, users: map[string]*coreUser{},
+			ration: ration{cores: max(class.share*float64(max(cores, leastRationedCores)), 0.5)},
+		}
 	}
 	return p
 }
 
 // mayBegin needs the lock, as do begin, dequeue and serve.
 func (c *Cores) mayBegin() bool {
-	return c.pauses == 0 && c.running < c.most && (c.running == 0 || c.settles || c.processor.running < c.processor.slots)
+	p := c.processor
+	shared := p.running < p.slots && (!c.reads || p.reading < p.readSlots)
+	return c.pauses == 0 && c.running < c.most && (c.running == 0 || c.settles || shared) && (!c.reads || c.untilRationed() <= 0)
 }
 
 func (c *Cores) begin(u *coreUser) {
-	c.running++
-	c.processor.running++
+	c.addRunning(1)
 	c.virtualTime = max(c.virtualTime, u.position)
 	u.position += minCharge
+}
+
+func (c *Cores) addRunning(change int) {
+	c.running += change
+	c.processor.running += change
+	if c.reads {
+		c.processor.reading += change
+	}
 }
 
 func (c *Cores) dequeue(u *coreUser, place int) {
@@ -90,6 +113,7 @@ func (p *processor) serve() {
 			}
 		}
 		if next == nil {
+			p.setAlarm()
 			return
 		}
 		u := slices.MinFunc(next.backlogged, func(a, b *coreUser) int { return cmp.Compare(a.position, b.position) })
@@ -114,20 +138,29 @@ func (c *Cores) take(ctx context.Context, caller string) (coreTurn, error) {
 			}
 		}
 	}
-	return coreTurn{caller: caller, user: u, began: time.Now()}, nil
+	return coreTurn{user: u, began: time.Now()}, nil
+}
+
+// user needs the lock.
+func (c *Cores) user(caller string) *coreUser {
+	u := c.users[caller]
+	if u == nil {
+		if len(c.users) >= maxUsers {
+			maps.DeleteFunc(c.users, func(_ string, u *coreUser) bool { return len(u.waiting) == 0 })
+		}
+		u = new(coreUser)
+		c.users[caller] = u
+	}
+	return u
 }
 
 // join begins a turn, or else returns a channel that is closed when it has begun.
 func (c *Cores) join(caller string) (*coreUser, chan struct{}) {
 	c.processor.mu.Lock()
 	defer c.processor.mu.Unlock()
-	u := c.users[caller]
-	if u == nil {
-		u = new(coreUser)
-		c.users[caller] = u
-	}
+	u := c.user(caller)
 	u.position = max(u.position, c.virtualTime)
-	if c.mayBegin() { // Then nobody is waiting.
+	if len(c.backlogged) == 0 && c.mayBegin() {
 		c.begin(u)
 		return u, nil
 	}
@@ -136,6 +169,9 @@ func (c *Cores) join(caller string) (*coreUser, chan struct{}) {
 	}
 	begun := make(chan struct{})
 	u.waiting = append(u.waiting, begun)
+	if c.reads {
+		c.processor.serve()
+	}
 	return u, begun
 }
 
@@ -151,16 +187,18 @@ func (c *Cores) giveUp(u *coreUser, begun chan struct{}) bool {
 }
 
 // give ends a turn.
-func (c *Cores) give(t coreTurn) {
-	p, took := c.processor, min(time.Since(t.began), maxCharge)
-	if c.reads {
-		p.floods.read(t.caller, took)
-	}
+func (c *Cores) give(t coreTurn) { c.end(t, min(time.Since(t.began), maxCharge), 0) }
+
+// end ends a turn that took some time, and is to be followed by some more work.
+func (c *Cores) end(t coreTurn, took, estimate time.Duration) {
+	p := c.processor
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	t.user.position += took
-	c.running--
-	p.running--
+	t.user.position += took + estimate
+	if c.reads {
+		c.spend(took, estimate)
+	}
+	c.addRunning(-1)
 	p.serve()
 }
 

@@ -23,6 +23,8 @@ const clearingPart = 16
 // It holds only the calls that [floods] names. A call that is held has no room and no core, so nobody waits behind it.
 type rightOfWay struct {
 	floods *floods
+	// hush slows all reads for a cycle, whether or not they are a flood.
+	hush func(cycle uint64, cutoff time.Time, lead, length time.Duration)
 	// current is nil unless floods are giving way, or are about to.
 	current atomic.Pointer[yielding]
 
@@ -50,9 +52,10 @@ func (r *rightOfWay) run(ctx context.Context, network func() *protocol.Network, 
 			idle.For(ctx, idle.RestPeriod)
 			continue
 		}
-		r.floods.watchReaders(ctx, max(wait, lead/2))
+		idle.For(ctx, max(wait, lead/2))
 		if !network().Halted {
 			at := time.Now().Add(min(cutoff.Sub(now()), lead)) // The node's clock may have been set back meanwhile.
+			r.hush(cycle, at, lead, time.Duration(net.CycleMS)*time.Millisecond)
 			r.yield(ctx, &yielding{cycle: cycle, stop: at.Add(-lead / clearingPart), limit: at.Add(limit), over: make(chan struct{})})
 		}
 	}
@@ -100,8 +103,11 @@ func (r *rightOfWay) settled(cycle uint64) {
 // holds returns what a call must wait for, if it is part of a flood and takes too long to end before floods stop. Otherwise it returns nil.
 func (r *rightOfWay) holds(caller, procedure string, takes time.Duration) *yielding {
 	y := r.current.Load()
-	if y == nil || time.Until(y.stop) > takes || caller == protocol.Watcher || isSteward(caller) || !r.floods.includes(caller, procedure) {
+	if y == nil || time.Until(y.stop) > takes || exempt(caller) || !r.floods.includes(caller, procedure) {
 		return nil
 	}
 	return y
 }
+
+// exempt reports whether a caller runs the node, and so never gives way.
+func exempt(caller string) bool { return caller == protocol.Watcher || isSteward(caller) }

@@ -27,44 +27,6 @@ func running(t *testing.T) (_ *Scheduler, cycle uint64, cutoff time.Time) {
 	return s, cycle, cutoff
 }
 
-func TestOnlyAFloodOfReadsGivesWayAndOnlyBriefly(t *testing.T) {
-	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		busyCores          int
-		settledAfter, want time.Duration
-	}{
-		"not at a quiet process":      {settledAfter: 200 * ms},
-		"until the cycle is settled":  {busyCores: 1, settledAfter: 200 * ms, want: 200 * ms},
-		"no longer than the limit":    {busyCores: 1, settledAfter: time.Minute, want: 750 * ms},
-		"not if it is settled before": {busyCores: 1, settledAfter: -2 * time.Second},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			s, cycle, cutoff := running(t)
-			keepCalling(t, c.busyCores, func(ctx context.Context, _ int) {
-				_ = s.Cores(Reading).Do(ctx, "mallory", func() { time.Sleep(10 * ms) })
-			})
-			defer time.AfterFunc(time.Until(cutoff)+c.settledAfter, func() { s.Settled(cycle) }).Stop()
-			time.Sleep(time.Until(cutoff))
-			s.Settled(cycle - 1)
-			filter := &admissionFilter{scheduler: s}
-			for _, exempt := range []string{protocol.Watcher, "", "ada"} {
-				(&visit{admissionFilter: filter}).giveWay(t.Context(), exempt)
-			}
-			(&visit{admissionFilter: filter, procedure: submitProcedure}).giveWay(t.Context(), "mallory")
-			_ = s.Cores(ServingTerms).Do(t.Context(), "", func() {})
-			_ = s.Cores(Checking).Do(t.Context(), "ada", func() {})
-			if waited := time.Since(cutoff); waited > 0 {
-				t.Errorf("%s: the node's operator, an issuer, another member, a write or the cycle itself waited for %v", name, waited)
-			}
-			v := &visit{admissionFilter: filter}
-			v.giveWay(t.Context(), "mallory")
-			if v.yielded != c.want || v.patience() != maxQueueing-c.want {
-				t.Errorf("%s: a call waited for %v, want %v", name, v.yielded, c.want)
-			}
-		})
-	}
-}
-
 func TestNewsOfAnEarlierCycleUnsettlesNoLaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, began := new(rightOfWay), time.Now()
@@ -244,7 +206,7 @@ func TestARoomInTheLogGrowsBackAfterAnOutage(t *testing.T) {
 // Each of the league's members comes round to this authority every four seconds.
 func TestALeagueThatIsSpreadOverTheAuthoritiesIsAFloodWhileItLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFloods(4)
+		f := newFloods()
 		rounds := func(count, from int) {
 			for range count {
 				for member := from; member < 400; member++ {
@@ -281,7 +243,7 @@ func TestARoomWhoseFirstCallsAreAFloodsStillShrinks(t *testing.T) {
 
 func TestAMemberThatCallsNowAndThenIsNoPartOfASmallLeaguesFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFloods(4)
+		f := newFloods()
 		for call := range 3000 {
 			f.exceeded(fmt.Sprint(call%20), submitProcedure)
 			if call%400 == 0 { // The league keeps her waiting, and leaves her an equal part of a few rows.

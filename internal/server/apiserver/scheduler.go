@@ -30,7 +30,7 @@ func NewScheduler(n *replica.Node) *Scheduler {
 
 func newScheduler(n *replica.Node, cores int) *Scheduler {
 	p := newProcessor(cores)
-	s := &Scheduler{node: n, processor: p, rightOfWay: &rightOfWay{floods: p.floods}}
+	s := &Scheduler{node: n, processor: p, rightOfWay: &rightOfWay{floods: newFloods(), hush: p.hushFor}}
 	s.checkPause.checks = s.Cores(Checking)
 	for room, r := range rooms {
 		q := &Queue{node: n, rightOfWay: s.rightOfWay, fair: newFairQueue(Room(room).bounds(p.slots))}
@@ -52,6 +52,7 @@ func (s *Scheduler) Cores(class Class) *Cores { return &s.processor.classes[clas
 // Settled tells the scheduler the last cycle for whose settlement this process has nothing more to do.
 func (s *Scheduler) Settled(cycle uint64) {
 	s.rightOfWay.settled(cycle)
+	s.processor.settled(cycle)
 	if b := s.queues[Obligations].brake; b != nil {
 		b.settled(cycle)
 	}

@@ -26,10 +26,11 @@ type secureListener struct {
 	*serving.Port
 	config    *tls.Config
 	turnstile *overhead.Turnstile
+	greeting  *Cores
 }
 
-func newSecureListener(port *serving.Port, config *tls.Config) secureListener {
-	return secureListener{Port: port, config: config, turnstile: overhead.NewTurnstile()}
+func newSecureListener(port *serving.Port, config *tls.Config, greeting *Cores) secureListener {
+	return secureListener{Port: port, config: config, turnstile: overhead.NewTurnstile(), greeting: greeting}
 }
 
 // A secureConnection is what net/http reads. It hides its TLS, which net/http would otherwise read for itself.
@@ -53,7 +54,10 @@ func (l secureListener) Accept() (net.Conn, error) {
 	config := l.config.Clone()
 	// This is called once the client has spoken, and before any cryptography.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return tlspin.ForSibling(l.config, hello), l.turnstile.Wait(hello.Context(), below.Address)
+		if err := l.turnstile.Wait(hello.Context(), below.Address); err != nil {
+			return nil, err
+		}
+		return tlspin.ForSibling(l.config, hello), l.greeting.admit(hello.Context(), below.Address, new(time.Time), overhead.Turn)
 	}
 	c := &secureConnection{below: below, turnstile: l.turnstile, meter: overhead.FromClient()}
 	c.secure = overhead.Server(below, config, c.charge)

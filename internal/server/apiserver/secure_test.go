@@ -25,7 +25,7 @@ func securePort(t *testing.T) (*overhead.Turnstile, func() *tls.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := newSecureListener(serving.NewPort(port, portLimits), tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ""))
+	l := newSecureListener(serving.NewPort(port, portLimits), tlspin.Server(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ""), NewScheduler(nil).Cores(Greeting))
 	server := &http.Server{Handler: http.NotFoundHandler(), Protocols: bothProtocols(), ReadHeaderTimeout: time.Minute}
 	go server.Serve(l)
 	t.Cleanup(func() { server.Close() })
@@ -103,7 +103,7 @@ func TestAMemberCannotHaveTheCouncilsConnectionToAWorkerClosed(t *testing.T) {
 		t.Fatal(err)
 	}
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	l := newSecureListener(serving.NewPort(port, serving.Limits{Strangers: portLimits.Strangers, Known: serving.Room{Connections: 2}}), tlspin.Server(key, ""))
+	l := newSecureListener(serving.NewPort(port, serving.Limits{Strangers: portLimits.Strangers, Known: serving.Room{Connections: 2}}), tlspin.Server(key, ""), NewScheduler(nil).Cores(Greeting))
 	served := make(chan *serving.Conn, 1)
 	server := &http.Server{ConnContext: withConnection, Protocols: bothProtocols(), ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
 	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

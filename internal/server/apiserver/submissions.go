@@ -26,7 +26,7 @@ type Submissions struct {
 // Submissions returns the way into the room of Submit. A process asks for it only once.
 func (s *Scheduler) Submissions() *Submissions {
 	n := s.node
-	q := &Submissions{Queue: s.Queue(Obligations), crowd: newCrowd(s.processor.floods.cores, n.Net().Shards)}
+	q := &Submissions{Queue: s.Queue(Obligations), crowd: newCrowd(s.processor.cores, n.Net().Shards)}
 	q.meter = &n.Monitor.Intake
 	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
 		q.mu.Lock()

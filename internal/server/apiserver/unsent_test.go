@@ -60,7 +60,8 @@ func newSlowReaders(t *testing.T, responseBytes int) *slowReaders {
 	response := make([]byte, responseBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(response)
 	respond := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(response) })
-	filter := newAdmissionFilter(respond, func(*pb.Pass) protocol.Reason { return protocol.OK }, NewScheduler(nil), t.TempDir())
+	ample := newScheduler(nil, 1<<16) // No call waits for the readers' share.
+	filter := newAdmissionFilter(respond, func(*pb.Pass) protocol.Reason { return protocol.OK }, ample, t.TempDir())
 	filter.unsent.shelf.reserve = 0
 	return &slowReaders{port: serving.NewPort(nil, portLimits), reads: make(chan struct{}), filter: filter, sum: crc32.ChecksumIEEE(response)}
 }

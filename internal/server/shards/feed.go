@@ -49,9 +49,10 @@ func (set *Set) OpenFeeds() (Feeds, error) {
 }
 
 // read reads a page of a shard's feed. It waits for archived records only while it holds nothing that a reader of other days needs.
-func (s *feedService) read(ctx context.Context, d *batcher, read func(*feed.Feed) (feed.Page, error)) (page feed.Page, err error) {
+func (s *feedService) read(ctx context.Context, caller string, d *batcher, read func(*feed.Feed) (feed.Page, error)) (page feed.Page, err error) {
 	source := feed.Source{
-		Shard: uint16(d.index), Network: d.network, Turn: s.turn, Outcomes: s.set.verdicts.outcomes, Unsettled: s.set.verdicts.unsettled,
+		Shard: uint16(d.index), Network: d.network, Outcomes: s.set.verdicts.outcomes, Unsettled: s.set.verdicts.unsettled,
+		Turn: func(ctx context.Context, work func()) error { return s.pageCores.Do(ctx, caller, work) },
 		IndexTurn: func(ctx context.Context, work func(machine.Records, feed.Batches)) error {
 			return s.set.readBatches(ctx, d, s.indexCores, "", func(records machine.Records, batches feed.Batches) {
 				work(records, func(hash protocol.Hash) ([]byte, error) {
@@ -76,24 +77,6 @@ func (d *batcher) network() (net *protocol.Network) {
 	return net
 }
 
-// turn runs a piece of a feed's work on a few of the cores, and never near a cut-off.
-func (s *feedService) turn(ctx context.Context, work func()) error {
-	for done := false; !done; {
-		if err := s.awaitLull(ctx); err != nil {
-			return err
-		}
-		if err := s.pageCores.Do(ctx, "", func() {
-			done = s.untilLull() == 0 && ctx.Err() == nil
-			if done {
-				work()
-			}
-		}); err != nil || !done && ctx.Err() != nil {
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
 func (s *feedService) awaitLull(ctx context.Context) error {
 	for wait := s.untilLull(); wait > 0 && ctx.Err() == nil; wait = s.untilLull() {
 		idle.For(ctx, wait)
@@ -105,7 +88,7 @@ func (s *feedService) untilLull() time.Duration {
 	return untilLull(s.set.node.Net(), s.set.node.Now(), s.set.verdicts.settled)
 }
 
-// untilLull returns how long to keep out of settlement's way before asking again. That is from
+// untilLull returns how long indexing is to keep out of settlement's way before asking again. That is from
 // just before a cut-off until the ledgers should be done, and longer while the council is not.
 // It is always less than half of a cycle, so feeds go on even if cycles do not.
 func untilLull(net *protocol.Network, now time.Time, settled func() uint64) time.Duration {
@@ -170,7 +153,7 @@ func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRe
 		read = (*feed.Feed).Exceptions
 	}
 	return s.page(ctx, request.Pass, request.Shard, request.ToCycle, func() (feed.Page, error) {
-		return s.read(ctx, d, func(f *feed.Feed) (feed.Page, error) {
+		return s.read(ctx, request.Pass.GetMember(), d, func(f *feed.Feed) (feed.Page, error) {
 			return read(f, ctx, reader, toCursor(request.From), request.ToCycle)
 		})
 	})
@@ -183,7 +166,7 @@ func (s *feedService) GetUnsettled(ctx context.Context, request *pb.GetUnsettled
 	}
 	defer leave()
 	page, err := s.page(ctx, request.Pass, request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
-		return s.read(ctx, d, func(f *feed.Feed) (feed.Page, error) {
+		return s.read(ctx, request.Pass.GetMember(), d, func(f *feed.Feed) (feed.Page, error) {
 			return f.Unsettled(ctx, reader, toCursor(request.From), request.ToBatch)
 		})
 	})
@@ -251,7 +234,7 @@ func (s *feedService) page(ctx context.Context, authToken *pb.Pass, shard uint32
 			return api.Error(protocol.IsARepo)
 		}
 		net := s.set.batchers[shard].network()
-		return s.turn(ctx, func() { response.Outcomes = outcomeMessages(net, caller, page.Outcomes) })
+		return s.pageCores.Do(ctx, caller, func() { response.Outcomes = outcomeMessages(net, caller, page.Outcomes) })
 	})
 	return response, err
 }

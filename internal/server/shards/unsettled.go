@@ -83,7 +83,7 @@ func (r Feeds) Unsettled(ctx context.Context, q UnsettledRequest) (data []byte, 
 		return nil, ErrNotHeld
 	}
 	read := func(f *feed.Feed) (feed.Page, error) { return f.Unsettled(ctx, feed.Reader(q.Member), q.From, q.Batch) }
-	_, err = r.here.inTurn(ctx, q.Caller, q.From.Cycle, func() (feed.Page, error) { return r.here.read(ctx, d, read) }, func(page feed.Page) error {
+	_, err = r.here.inTurn(ctx, q.Caller, q.From.Cycle, func() (feed.Page, error) { return r.here.read(ctx, q.Caller, d, read) }, func(page feed.Page) error {
 		data = appendCursor(wire.AppendList(nil, page.Outcomes, appendUnsettled), page.Next)
 		return nil
 	})
