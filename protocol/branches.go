@@ -166,6 +166,9 @@ func (n *Network) RecordsBriefChoices() bool { return n.ProtocolVersion() >= 4 }
 // TakesSpeltRows reports whether every authority reads a call's rows as they are signed, and can give one answer for many. Nothing replicated depends on that.
 func (n *Network) TakesSpeltRows() bool { return n.ProtocolVersion() >= 4 }
 
+// SendsFragments reports whether each signer of a long instruction or receipt sends a fragment of it unasked. Earlier releases would drop that. Nothing replicated depends on it.
+func (n *Network) SendsFragments() bool { return n.ProtocolVersion() >= 4 }
+
 // TakesKinds reports whether a trade may be a free delivery or a payment alone.
 func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }
 

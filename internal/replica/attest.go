@@ -24,7 +24,7 @@ const (
 	// window is how many numbers of a stream are asked for, or gathered, at once.
 	window = 64
 	// Items up to alwaysAttached bytes go with every share, and up to maxAttached
-	// with enough shares that each quorum has them. Longer ones must be asked for.
+	// with enough shares that each quorum has them. Longer ones go in fragments, or must be asked for.
 	alwaysAttached = 4 << 10
 	maxAttached    = 512 << 10
 	// recallsPerPeer is how many of one peer's messages about archived slots are dealt with at a time.
@@ -104,6 +104,7 @@ func newAttester(self *Self, orderer *Orderer, evidence *EvidenceFile, role Role
 		waiting:  map[protocol.Claim]chan struct{}{},
 	}
 	self.Links.Handle(TopicShare, at.onShare)
+	self.Links.Handle(TopicFragment, at.onFragment)
 	self.Links.Handle(TopicWant, at.onWant)
 	self.Links.Serve(TopicItems, at.serveItems)
 	self.Links.Serve(TopicChunk, at.serveChunk)
@@ -189,6 +190,7 @@ func (at *Attester) AnnounceClosing(b machine.Bulletin) {
 // on it. This group hears too, so that each can prove it, and check itself.
 func (at *Attester) Announce(b machine.Bulletin) {
 	at.trace("announced", b.Claim.Slot)
+	at.sendFragment(b)
 	at.send(b, slices.Concat(at.Peers(addressee(b.Claim.Slot)), at.Peers(at.Group), []protocol.NodeID{at.ID}))
 	at.shares.announced(b.Claim.Slot, at.linkedPeer)
 }

@@ -46,6 +46,8 @@ type Inbox struct {
 	// hold, by number, the claim whose chunks are stored, and the only one that peers may forward.
 	storing   map[uint64]longClaim
 	forwarded firstClaims
+	// fragments is by the sender's place in its group.
+	fragments [protocol.Authorities]fragment
 }
 
 // A long claim keeps out others for its number for firstLongWait, and each successor for twice as long, up to maxLongWait.
@@ -208,6 +210,11 @@ func (in *Inbox) Taken(number uint64) {
 	}
 	maps.DeleteFunc(in.storing, func(stored uint64, _ longClaim) bool { return stored <= number })
 	in.forwarded.forgetUpTo(number)
+	for signer, f := range in.fragments {
+		if f.claim.Number <= number {
+			in.fragments[signer] = fragment{}
+		}
+	}
 	in.mu.Unlock()
 	in.pump()
 
@@ -427,8 +434,11 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 	ctx, done := in.whileNeeded(ctx, s)
 	defer done()
 	needed := func() bool { return ctx.Err() == nil && in.needs(s) }
-	var manifests machine.Manifests
+	items, manifests := in.assemble(s)
 	var blob []byte
+	if items != nil {
+		blob = manifests.Append(nil)
+	}
 	calls := transport.WithMaxReply(ctx, in.longestManifests(s))
 	for blob == nil {
 		if !needed() {
@@ -458,12 +468,12 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 	case !allowed:
 		return nil
 	case inline:
-		items, _ := wire.Parse(blob, machine.ReadItems)
+		items, _ = wire.Parse(blob, machine.ReadItems)
 		in.keep(s, &content{items: items})
 		return nil
 	}
 
-	for all := false; !all; {
+	for all := items != nil; !all; {
 		if !needed() {
 			return nil
 		}
@@ -472,7 +482,13 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 			return err
 		}
 	}
-	hashes, err := in.fetcher.Blobs.Put(blob)
+	blobs := [][]byte{blob}
+	for i, item := range items {
+		for chunk := range manifests[i].Chunks() {
+			blobs = append(blobs, protocol.Chunk(item, chunk))
+		}
+	}
+	hashes, err := in.fetcher.Blobs.Put(blobs...)
 	if err != nil {
 		return err
 	}

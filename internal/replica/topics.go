@@ -9,6 +9,7 @@ const (
 
 	TopicLog        transport.Topic = 1  // the log's own messages, and its calls for decided blocks
 	TopicShare      transport.Topic = 2  // a machine.Entry with one signature share, and perhaps its items
+	TopicFragment   transport.Topic = 51 // a claim, a length, and the sender's fragment of its long items
 	TopicWant       transport.Topic = 3  // a slot and a count: send those shares again
 	TopicItems      transport.Topic = 4  // call: a slot, for the manifests of its items
 	TopicChunk      transport.Topic = 50 // call: a slot and a hash, for that chunk of one of its long items

@@ -29,6 +29,15 @@ type bareNetwork struct {
 	ledgers [len(protocol.Groups)]*ledger.Ledger
 	height  uint64
 	took    map[string]time.Duration
+	// These are of the last cycle, at the ledger that had more.
+	lockBytes, receiptBytes int
+}
+
+func longest(bulletins []machine.Bulletin) (bytes int) {
+	for _, b := range bulletins {
+		bytes = max(bytes, len(slices.Concat(b.Items...)))
+	}
+	return bytes
 }
 
 func entriesOf(bulletins []machine.Bulletin) (entries []machine.Entry) {
@@ -130,7 +139,9 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	n.step("record", func() {
 		auditlog.New("council", machine.Memory{}).Record(n.height, 0, make([]machine.Entry, 1), nil, c.Choice()...)
 	})
+	n.lockBytes = longest(said)
 	n.step("lock", func() { said = n.toLedgers(said) })
+	n.receiptBytes = longest(said)
 	n.step("decide", func() {
 		n.toCouncil(said...)
 		job = c.Job()
@@ -187,5 +198,5 @@ func (n *bareNetwork) times() (list string) {
 	for _, name := range steps {
 		list += fmt.Sprintf(" %s %d", name, n.took[name].Milliseconds())
 	}
-	return list
+	return list + fmt.Sprintf("; lock %d KB, receipt %d KB", n.lockBytes>>10, n.receiptBytes>>10)
 }

@@ -20,7 +20,7 @@ import (
 var topics = []transport.Topic{
 	replica.TopicLog, replica.TopicShare, replica.TopicWant, replica.TopicItems, replica.TopicBlobs, replica.TopicOffers, replica.TopicCheckpoint, replica.TopicBatch,
 	replica.TopicTail, replica.TopicSubmit, replica.TopicBackfill, replica.TopicBlame, replica.TopicRoutes, replica.TopicReport, replica.TopicTerms, replica.TopicOutcomes,
-	replica.TopicHandovers, replica.TopicChunk,
+	replica.TopicHandovers, replica.TopicChunk, replica.TopicFragment,
 }
 
 // traffic gathers what the node sends, and what honest nodes send to it, by topic.
@@ -85,6 +85,7 @@ func sendNoise(l *adversary) {
 			replica.TopicTerms:      append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1, 0, byte(random.IntN(2))),
 			replica.TopicHandovers:  wire.AppendUint(nil, number()),
 			replica.TopicChunk:      append(slot.Append(nil), make([]byte, 32)...),
+			replica.TopicFragment:   append(wire.AppendUint(signed.Claim.Append(nil), number()), make([]byte, 64)...),
 			replica.TopicTail:       append(wire.AppendUint(nil, number()), 0),
 		} {
 			books[topic].add(request)

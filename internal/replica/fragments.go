@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// A lock or a receipt that is too long to go with the shares would cost two round trips to fetch. So each signer sends one fragment of it ahead of its
+// share, and the fragments of any quorum make the whole. That is 1.4 times its bytes from the council, and 1.33 times from a ledger.
+// Nothing rests on them: if the whole is not what the claim lists, the receiver fetches the items.
+
+// maxFragment bounds how long a fragment holds up the urgent lane, and the memory that its sender can take.
+const maxFragment = 2 << 20
+
+// codes has each group's erasure code, in which a node's fragment has its place in the group.
+var codes = sync.OnceValue(func() (codes [len(protocol.Groups)]reedsolomon.Encoder) {
+	for _, g := range protocol.Groups {
+		code, err := reedsolomon.New(g.Quorum(), g.Size()-g.Quorum(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+		if err != nil {
+			panic(err)
+		}
+		codes[g] = code
+	}
+	return codes
+})
+
+// A fragment is one signer's part of the encoding of a claim's items, which has so many bytes in all.
+type fragment struct {
+	claim protocol.Claim
+	size  int
+	data  []byte
+}
+
+func (f fragment) encode() []byte {
+	return append(wire.AppendUint(f.claim.Append(nil), f.size), f.data...)
+}
+
+func readFragment(r *wire.Reader) fragment {
+	f := fragment{
+		claim: protocol.ReadClaim(r),
+		size:  int(r.Uint32()),
+		data:  r.Rest(),
+	}
+	r.Require(0 < len(f.data) && len(f.data) <= maxFragment)
+	return f
+}
+
+// fragmentOf returns a signer's fragment of a bulletin, unless that goes with the shares or is too long for fragments.
+func fragmentOf(b machine.Bulletin, signer protocol.NodeID) (_ fragment, ok bool) {
+	group := signer.Group()
+	if bytes := size(b.Items); bytes <= maxAttached || bytes > group.Quorum()*maxFragment {
+		return fragment{}, false
+	}
+	whole := wire.AppendChunks(nil, b.Items)
+	shards, err := codes()[group].Split(whole)
+	if err == nil && signer.Index() >= group.Quorum() {
+		err = codes()[group].Encode(shards)
+	}
+	if err != nil {
+		panic(err) // Neither fails for data that is not empty.
+	}
+	own := shards[signer.Index()]
+	return fragment{claim: b.Claim, size: len(whole), data: own}, len(own) <= maxFragment
+}
+
+// sendFragment goes by the lane of the shares, so whoever has a node's share has its fragment.
+func (at *Attester) sendFragment(b machine.Bulletin) {
+	if !at.Net().SendsFragments() || !at.Ready() || at.heads != nil && !at.heads.Heard() {
+		return
+	}
+	f, ok := fragmentOf(b, at.ID)
+	if !ok {
+		return
+	}
+	message := f.encode()
+	for _, id := range at.Peers(addressee(b.Claim.Slot)) {
+		at.Links.Send(int(id), transport.Urgent, TopicFragment, message)
+	}
+}
+
+// onFragment keeps the latest from each node that speaks in a stream.
+func (at *Attester) onFragment(from int, msg []byte) {
+	sender := protocol.NodeID(from)
+	f, err := wire.Parse(msg, readFragment)
+	in := at.inboxes[streamOf(f.claim.Slot)]
+	if err != nil || in == nil || f.claim.Speaker() != sender.Group() {
+		return
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.taken < f.claim.Number && f.claim.Number <= in.taken+window {
+		in.fragments[sender.Index()] = f
+	}
+}
+
+// assemble uses up the fragments of a claim. It returns the items that the claim lists and their manifests, or nothing.
+func (in *Inbox) assemble(s protocol.Claim) ([][]byte, machine.Manifests) {
+	group := s.Speaker()
+	shards, sizes := make([][]byte, group.Size()), map[int]int{}
+	var length int
+	in.mu.Lock()
+	for signer, f := range in.fragments[:group.Size()] {
+		if f.claim == s {
+			shards[signer] = f.data
+			in.fragments[signer] = fragment{}
+			sizes[f.size]++
+			if sizes[f.size] == group.Quorum() {
+				length = f.size
+			}
+		}
+	}
+	in.mu.Unlock()
+	if length == 0 || codes()[group].ReconstructData(shards) != nil {
+		return nil, nil
+	}
+	whole := bytes.Join(shards[:group.Quorum()], nil)
+	items, err := wire.Parse(whole[:min(length, len(whole))], machine.ReadItems)
+	if err != nil {
+		return nil, nil
+	}
+	if manifests := machine.ManifestsOf(items); manifests.ListedBy(s) {
+		return items, manifests
+	}
+	return nil, nil
+}
