@@ -120,7 +120,9 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 			tree.Add(&r.Outcome)
 		}
 	})
-	withdrawBefore, anyWithdrawn, isOld := c.withdrawals(c.history, s, c.carry, add), s.withdrawn.Last.Cycle != 0, s.cycle < c.cycle
+	withdrawBefore := c.withdrawals(c.history, s, c.carry, add)
+	anyWithdrawn := s.withdrawn.Last.Cycle != 0
+	isOld := s.cycle < c.cycle
 	var whole ruling
 	for _, r := range s.runs {
 		for position, end := int(r.position), int(r.position+r.length); position < end; position++ {
