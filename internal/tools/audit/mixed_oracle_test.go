@@ -210,14 +210,20 @@ func (j *mixedOracle) judgeOutcomes() {
 		for i, part := range trade.Parts() {
 			ref := intake.PartRef(trade.first, i)
 			status := j.world.Council.Status(ref)
-			if fault := cmp.Or(j.faultOfEnding(trade, status), j.faultOnTheWay(trade, ref, status.Cycle)); fault != "" {
+			var fault string
+			if trade.LegOf(i) == protocol.CloseLeg {
+				fault = j.faultOfClose(trade, status)
+			} else {
+				fault = cmp.Or(j.faultOfEnding(trade, status), j.faultOnTheWay(trade, ref, status.Cycle))
+			}
+			if fault != "" {
 				j.t.Fatalf("part %d of %+v %s: %+v", i, trade, fault, status)
 			}
-			if status.State == outcome.Settled {
-				j.balances[holding{member: trade.Buyer, asset: protocol.CashName}] -= int64(part.Cash)
-				j.balances[holding{member: trade.Seller, asset: protocol.CashName}] += int64(part.Cash)
-				j.balances[holding{member: trade.Buyer, asset: part.ISIN}] += int64(part.Quantity)
-				j.balances[holding{member: trade.Seller, asset: part.ISIN}] -= int64(part.Quantity)
+			if id := trade.ForLeg(trade.LegOf(i)); status.State == outcome.Settled {
+				j.balances[holding{member: id.Buyer, asset: protocol.CashName}] -= int64(part.Cash)
+				j.balances[holding{member: id.Seller, asset: protocol.CashName}] += int64(part.Cash)
+				j.balances[holding{member: id.Buyer, asset: part.ISIN}] += int64(part.Quantity)
+				j.balances[holding{member: id.Seller, asset: part.ISIN}] -= int64(part.Quantity)
 			}
 		}
 	}
@@ -239,10 +245,37 @@ func (j *mixedOracle) faultOfEnding(t *mixedTrade, s outcome.Status) string {
 		return "does not end as its holds say"
 	case (tried || held) && net.Day(s.Cycle) < t.SettlementDate:
 		return "ends before its settlement date"
-	case (held || s.Reason == protocol.Shortfall) && net.Repairs == 0 && net.Day(s.Cycle+1) <= t.LastDay:
+	case t.HasClose() && !net.Cutoff(s.Cycle).Before(t.CloseTime()):
+		return "outlives its term"
+	case (held || s.Reason == protocol.Shortfall) && (!t.HasClose() || net.Cutoff(s.Cycle+1).Before(t.CloseTime())) && net.Repairs == 0 && net.Day(s.Cycle+1) <= t.LastDay:
 		return "is rejected before the end of its last day"
 	case tried && t.LastDay != 0 && net.Day(s.Cycle) > t.LastDay:
 		return "is tried after its last day"
+	}
+	return ""
+}
+
+func (j *mixedOracle) faultOfClose(t *mixedTrade, s outcome.Status) string {
+	net, opening := j.world.Council.Network(), j.world.Council.Status(t.first)
+	lastDay, row := cmp.Or(t.CloseLastDay, t.CloseDay().AddDays(30)), intake.TermsOf(net, &t.Obligation)
+	if t.Quantity == 0 {
+		row.Security = protocol.Cash
+	}
+	switch {
+	case !s.Final():
+		return "never ends"
+	case opening.State == outcome.Rejected:
+		if s.State != outcome.Rejected || s.Cycle != opening.Cycle || s.Reason == protocol.CloseFailed {
+			return "is not rejected with its open"
+		}
+	case s.Cycle <= opening.Cycle, net.Cutoff(s.Cycle).Before(t.CloseTime()):
+		return "ends before its time"
+	case s.State == outcome.Settled && net.Day(s.Cycle) > lastDay:
+		return "settles after its last day"
+	case s.State == outcome.Settled && net.ForCycle(s.Cycle, nil).Bars(row.Buyer, row.Seller, row.Security) != protocol.OK:
+		return "settles while it is barred"
+	case s.State == outcome.Rejected && (s.Reason != protocol.CloseFailed || net.Repairs == 0 && net.Day(s.Cycle+1) <= lastDay):
+		return "is rejected before the end of its last day"
 	}
 	return ""
 }

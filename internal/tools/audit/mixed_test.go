@@ -47,6 +47,24 @@ func TestMixedHistoriesWithEveryKindOfTradePass(t *testing.T) {
 	}
 }
 
+// Half the trades are repos or loans. With every other pair of seeds the book is so small that they take turns, and are swept.
+func TestMixedHistoriesWithReposPass(t *testing.T) {
+	for seed := *firstMixedSeed; seed < *firstMixedSeed+*mixedSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := newMixedHistory(t, seed, func(g *protocol.Genesis) {
+				g.Origin += int64(seed%3) * hourMS
+				if seed%4 >= 2 {
+					g.BookTotal = 4
+				}
+			})
+			h.kinds = true
+			h.repos = true
+			h.play(seed%2 == 1)
+		})
+	}
+}
+
 // play writes a history, and has it judged and audited.
 func (h *mixedHistory) play(withTwins bool) {
 	for i := 0; withTwins && i < len(h.Shards); i++ {
@@ -106,7 +124,7 @@ type mixedHistory struct {
 	oracle *mixedOracle
 	twins  []*diskTwin
 
-	urgentSides, kinds bool
+	urgentSides, kinds, repos bool
 
 	serial   uint64
 	rows     []protocol.Obligation
@@ -114,7 +132,7 @@ type mixedHistory struct {
 	heldBack [][]byte
 }
 
-func newMixedHistory(t *testing.T, seed uint64) *mixedHistory {
+func newMixedHistory(t *testing.T, seed uint64, edits ...func(*protocol.Genesis)) *mixedHistory {
 	h := &mixedHistory{t: t, Rand: rand.New(rand.NewPCG(seed, 7)), keyNames: map[protocol.Key]string{}}
 	h.World = story.New(t, cast.WithVenues, func(g *protocol.Genesis) {
 		g.Shards = anyOf(h, 1, 3)
@@ -124,6 +142,9 @@ func newMixedHistory(t *testing.T, seed uint64) *mixedHistory {
 		g.FailDays = anyOf(h, 0, 1, 3)
 		g.ObligationLimit = anyOf[int64](h, 60, 10_000, 10_000)
 		g.Effort = protocol.EffortQuick
+		for _, edit := range edits {
+			edit(g)
+		}
 	})
 	h.oracle = newMixedOracle(t, h.World)
 	return h
@@ -193,7 +214,21 @@ func (h *mixedHistory) trade() (o protocol.Obligation) {
 		o.Quantity = 0
 		o.Shape = 0
 	}
+	if h.repos && h.IntN(2) == 0 {
+		h.giveClose(&o)
+	}
 	return o
+}
+
+func (h *mixedHistory) giveClose(o *protocol.Obligation) {
+	o.Shape = 0
+	o.CloseCash = anyOf(h, o.Cash, o.Cash, o.Cash, min(o.Cash, 5000), o.Cash/2)
+	atCutoff := h.Council.Network().Cutoff(h.Council.Closed() + 1 + h.Uint64N(6))
+	atMidnight := max(o.TradeDate, o.SettlementDate).AddDays(h.IntN(4)).Midnight()
+	o.CloseMS = uint64(anyOf(h, atCutoff, atMidnight).UnixMilli() + anyOf[int64](h, 0, 0, 1, -1))
+	if h.IntN(8) > 0 {
+		o.CloseLastDay = o.CloseDay().AddDays(anyOf(h, 1, 1, 2, 5))
+	}
 }
 
 // The kinds of row.

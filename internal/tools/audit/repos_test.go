@@ -276,3 +276,46 @@ func TestABadRepoIsRefusedWithItsReason(t *testing.T) {
 	old := newRepoWorld(t, func(g *protocol.Genesis) { g.Version = 3 })
 	story.Want(t, "version 3", old.Net.CheckObligations([]protocol.Obligation{old.NewDatedTrade(old.closeOn(1), "ada", "bob", "GILT", 10, 100)})[0], protocol.KindNotInForce)
 }
+
+// Forty closes share a book of 4, so most have no turn in the last cycle of their last day. All are funded by then.
+func TestADaysLastSweepSettlesNoBarredClose(t *testing.T) {
+	w := newRepoWorld(t, func(g *protocol.Genesis) { g.BookTotal = 4 })
+	timing := w.closeOn(1)
+	timing.CloseLastDay = timing.CloseDay().AddDays(1)
+	timing.CloseCash = 100
+	w.Deposit("ada", "CASH", 40)
+	var repos []protocol.Obligation
+	for i := range 40 {
+		borrower := []string{"cyd", "dee"}[i%2]
+		w.Deposit(borrower, "BUND", 1)
+		repos = append(repos, w.DatedTrade(timing, "ada", borrower, "BUND", 1, 1))
+	}
+	for w.Net.Day(w.Council.Closed()+2) <= timing.CloseLastDay {
+		w.Settle()
+	}
+	w.Deposit("cyd", "CASH", 2000)
+	w.Deposit("dee", "CASH", 2000)
+	w.Enact(protocol.Suspend{Member: "dee"})
+	w.Run()
+	for i, o := range repos {
+		w.wantLegs(o, "settled", []string{"settled", "rejected CLOSE_FAILED"}[i%2])
+	}
+	w.wantDone()
+}
+
+// The shards hear of no outcome, and would keep a place for each close until its last day.
+func TestAReposPlaceComesFreeOnceItsOpenIsRejected(t *testing.T) {
+	w := newRepoWorld(t, func(g *protocol.Genesis) {
+		g.Shards = 1
+		g.DatedLimit = 2
+	})
+	next := func(isin string) protocol.Reason {
+		return w.Submit(w.NewDatedTrade(w.closeOn(300), "ada", "bob", isin, 10, 100))[0].Reason
+	}
+	story.Want(t, "three repos", []protocol.Reason{next("GILT"), next("OAT"), next("OAT")}, []protocol.Reason{protocol.OK, protocol.OK, protocol.ObligationLimit})
+	w.Settle()
+	story.Want(t, "while both closes wait", next("OAT"), protocol.ObligationLimit)
+	w.Settle()
+	story.Want(t, "once one is rejected", []protocol.Reason{next("OAT"), next("OAT")}, []protocol.Reason{protocol.OK, protocol.ObligationLimit})
+	mustPassAudit(t, w.World)
+}
