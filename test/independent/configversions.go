@@ -509,7 +509,7 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 	rest, ok := bytes.CutPrefix(proof, []byte("korvane outcome proof 1\n"))
 	d := &dec{rest: rest}
 	obligation := d.span(func() { c.terms = d.row() })
-	shape, part := uint64(c.terms.Shape), uint64(d.byte())
+	shape, part := uint64(partsOf(c.terms)), uint64(d.byte())
 	c.part = uint32(part)
 	ok = ok && part <= shape && (part == 0) == (shape == 0)
 	inAnswers := d.inclusion()

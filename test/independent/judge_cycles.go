@@ -234,6 +234,13 @@ func (j *judge) netting() {
 				carried++
 				continue
 			}
+			if t.paused(uint64(number)) {
+				carried++
+				for _, d := range debitsOf(o) { // The bar may have come between two attempts.
+					c.gross[d.account] += min(d.amount, maxAmount-c.gross[d.account]) * int64(min(1, len(c.Attempts)-1))
+				}
+				continue
+			}
 			for _, d := range debitsOf(o) {
 				if !untried {
 					c.cover[d.account] += min(d.amount, maxAmount-c.cover[d.account])

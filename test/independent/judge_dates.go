@@ -24,7 +24,7 @@ func checkTiming(o *pb.Obligation) string {
 	return cmp.Or(
 		unless(inRange(o.SettlementDate, o.TradeDate), "BAD_SETTLEMENT_DATE"),
 		unless(inRange(o.LastDay, cmp.Or(o.SettlementDate, o.TradeDate)), "BAD_LAST_DAY"),
-		unless(o.AcceptByMs <= 1<<46, "BAD_ACCEPT_BY"))
+		unless(o.AcceptByMs <= 1<<46, "BAD_ACCEPT_BY"), checkClose(o))
 }
 
 // dayOf returns the date of a cycle's cut-off.
@@ -38,7 +38,7 @@ func (j *judge) waits(t *trade, cycle uint64) bool {
 
 // beforeItsDate reports whether a cycle is too early to try an obligation, whether that waits or is queued.
 func (j *judge) beforeItsDate(t *trade, cycle uint64) bool {
-	return t.saved.SettlementDate != 0 && j.net.dayOf(cycle) < t.saved.SettlementDate
+	return t.saved.SettlementDate != 0 && j.net.dayOf(cycle) < t.saved.SettlementDate || t.open != nil && !j.closeDue(t.saved, cycle)
 }
 
 // lastDay returns that of a dated obligation. No motion of the load changes fail_days.
@@ -53,7 +53,7 @@ func (j *judge) endsLastDay(t *trade, cycle uint64) bool {
 
 // lateFor reports whether a row may not be saved for a cycle.
 func (j *judge) lateFor(o *pb.Obligation, cycle uint64) bool {
-	return o.AcceptByMs != 0 && j.net.cutoff(cycle) > int64(o.AcceptByMs)*1000 || o.LastDay != 0 && j.net.dayOf(cycle) > o.LastDay
+	return o.AcceptByMs != 0 && j.net.cutoff(cycle) > int64(o.AcceptByMs)*1000 || o.LastDay != 0 && j.net.dayOf(cycle) > o.LastDay || j.closeDue(o, cycle)
 }
 
 func (j *judge) tooLate(e *entry, o *pb.Obligation, batch uint64) {
@@ -81,7 +81,7 @@ func (j *judge) datedEnding(t *trade) {
 	j.saw(notEarly, "it waited, and ended before its date as "+reason, s.Cycle > t.first && j.waits(t, s.Cycle))
 	j.saw(notEarly, "it waited, fell due, and ended as "+cmp.Or(reason, "settled"), j.waits(t, t.first) && !j.waits(t, s.Cycle))
 	j.hold(triedToTheEnd, "it ends by its last day, and only that day's last cycle rejects it for a shortfall",
-		j.net.dayOf(s.Cycle) <= last && (struck(s) || reason == "" || j.net.dayOf(s.Cycle+1) > last), o, s, "last day", last)
+		j.net.dayOf(s.Cycle) <= last && (struck(s) || reason == "" || j.net.dayOf(s.Cycle+1) > last || j.endsTerm(t, s.Cycle)), o, s, "last day", last)
 	j.saw(triedToTheEnd, "rejected at the end of its last day", reason == "SHORTFALL")
 	j.saw(triedToTheEnd, "settled after failing for more than ten cycles", reason == "" && s.Cycle > t.first+10 && !j.waits(t, s.Cycle-10))
 }
@@ -108,7 +108,7 @@ func (j *judge) relistings() {
 	short := map[turn]account{}
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
-			t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
+			t := j.listedIn(o)
 			if t == nil || !isDated(t.saved) || o.Status.GetState() != pb.Status_STATE_CARRIED {
 				continue
 			}

@@ -19,7 +19,7 @@ func (j *judge) divideTrades() {
 		if t.saved == nil {
 			continue
 		}
-		if t.saved.Shape == 0 {
+		if partsOf(t.saved) == 0 {
 			t.obligations = []*trade{t}
 			continue
 		}
@@ -27,7 +27,10 @@ func (j *judge) divideTrades() {
 		for i, terms := range divide(t.saved) {
 			part := whole
 			part.saved = terms
-			part.partOf = &pb.PartOf{Part: uint32(i + 1), Parts: t.saved.Shape, TradeQuantity: t.saved.Quantity, TradeCash: t.saved.Cash}
+			part.partOf = &pb.PartOf{Part: uint32(i + 1), Parts: partsOf(t.saved), TradeQuantity: t.saved.Quantity, TradeCash: t.saved.Cash}
+			if hasClose(terms) && i == 1 {
+				part.open, part.pauses, part.cancelled = t.obligations[0], map[uint64]bool{}, acknowledgement{}
+			}
 			t.obligations = append(t.obligations, &part)
 		}
 	}
@@ -65,7 +68,7 @@ func (j *judge) statusesOf(e *entry, t *trade, s *pb.Status) []*pb.Status {
 	}
 	shaped := s.State == pb.Status_STATE_SHAPED
 	if !j.hold(shapesHold, "a status is shaped, and never settled or rejected as a whole, exactly if the saved trade is",
-		shaped == (t.saved.Shape != 0) && len(s.Parts) == int(t.saved.Shape) && len(t.obligations) == max(1, len(s.Parts)), e, t.saved, s) {
+		shaped == (partsOf(t.saved) != 0) && len(s.Parts) == int(partsOf(t.saved)) && len(t.obligations) == max(1, len(s.Parts)), e, t.saved, s) {
 		return nil
 	}
 	if !shaped {
@@ -76,13 +79,13 @@ func (j *judge) statusesOf(e *entry, t *trade, s *pb.Status) []*pb.Status {
 	byFormula := true
 	for i, part := range s.Parts {
 		want := t.obligations[i].saved
-		byFormula = byFormula && part.Quantity == want.Quantity && part.Cash == want.Cash && part.Status != nil
+		byFormula = byFormula && part.Quantity == want.Quantity && part.Cash == want.Cash && part.CloseMs == want.CloseMs && part.Status != nil
 		quantity += part.Quantity
 		price += part.Cash
 		statuses = append(statuses, part.Status)
 	}
 	if !j.hold(shapesHold, "the parts follow from the terms, add up to them, and have the acknowledgement's cycle",
-		byFormula && quantity == t.saved.Quantity && price == t.saved.Cash && s.FirstCycle == t.first, e, t.saved, s) {
+		byFormula && (hasClose(t.saved) || quantity == t.saved.Quantity && price == t.saved.Cash) && s.FirstCycle == t.first, e, t.saved, s) {
 		return nil
 	}
 	return statuses
@@ -91,7 +94,7 @@ func (j *judge) statusesOf(e *entry, t *trade, s *pb.Status) []*pb.Status {
 // shapedEndings counts the ways in which shaped trades ended, and checks each refusal to prove a part.
 func (j *judge) shapedEndings() {
 	for _, t := range j.trades {
-		if len(t.obligations) < 2 {
+		if len(t.obligations) < 2 || hasClose(t.saved) {
 			continue
 		}
 		settledIn, reasons := map[uint64]bool{}, map[string]bool{}

@@ -40,15 +40,18 @@ type trade struct {
 	obligations []*trade
 	// partOf is set in a part, whose saved terms are its own.
 	partOf *pb.PartOf
+	// open is set in the close of a repo. pauses has the cycles that list it as carried, and whether for a bar.
+	open   *trade
+	pauses map[uint64]bool
 }
 
 func differences(a, b *pb.Obligation) (sum uint32) {
 	for i, differs := range []bool{
-		a.Isin != b.Isin, a.Quantity != b.Quantity, a.Cash != b.Cash, a.Shape != b.Shape,
+		a.Isin != b.Isin, a.Quantity != b.Quantity, a.Cash != b.Cash, a.Shape != b.Shape || !hasLaterTerms(a) && hasClose(b),
 		a.SettlementDate != b.SettlementDate, a.LastDay != b.LastDay, a.AcceptByMs != b.AcceptByMs, a.MayHold != b.MayHold,
-		a.Kind != b.Kind && a.Kind != "", // The answer to a sale never names the kind.
+		a.Kind != b.Kind, a.CloseLastDay != b.CloseLastDay, a.CloseMs != b.CloseMs, a.CloseCash != b.CloseCash,
 	} {
-		if differs {
+		if differs && (i < 8 || hasLaterTerms(a)) { // The answer to a sale names none of the later terms.
 			sum += 1 << i
 		}
 	}
@@ -151,7 +154,7 @@ func (j *judge) submissions() {
 					j.hold(replacedKeys, "an obligation is saved on its cycle's keys", j.signedFor(t, t.first, false) || t.cancelled.cycle == t.first, x.entry, o, "cycle", t.first)
 					j.hold(ownConfigVersion, "nothing is saved for a cycle that bars it", j.net.barsRow(j.net.configVersionOf(t.first), o, t.cancelled.cycle == t.first) == "", x.entry, o, "cycle", t.first)
 				})
-				if o.AcceptByMs != 0 || o.LastDay != 0 {
+				if o.AcceptByMs != 0 || o.LastDay != 0 || hasClose(o) {
 					j.hold(acceptedInTime, "nothing is saved for a cycle after its time for acceptance, or its last day", !j.lateFor(o, a.Cycle), x.entry, o, "cycle", a.Cycle)
 					j.saw(acceptedInTime, "saved for a cycle that closed at its very time for acceptance", j.net.cutoff(a.Cycle) == int64(o.AcceptByMs)*1000)
 				}
@@ -324,6 +327,7 @@ func (j *judge) statuses() bool {
 		}
 	}
 	j.findQueues()
+	j.findPauses()
 	for _, check := range afterwards {
 		check()
 	}
@@ -339,7 +343,11 @@ func (j *judge) statuses() bool {
 			complete = false
 			continue
 		}
-		j.ending(t)
+		if t.open != nil {
+			j.closeEnding(t)
+		} else {
+			j.ending(t)
+		}
 		j.datedEnding(t)
 	}
 	return complete
@@ -388,7 +396,7 @@ func (j *judge) ending(t *trade) {
 	case !struck(s):
 		awaited, _ := j.sparedByQueues(t, s.Cycle)
 		j.saw(excludedFairly, "spared for a queue's sake", awaited > 0)
-		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.opens()+ed.carry+j.spared(t.opens(), s.Cycle)+awaited, id, s)
+		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || j.endsTerm(t, s.Cycle) || s.Cycle >= t.opens()+ed.carry+j.spared(t.opens(), s.Cycle)+awaited, id, s)
 		if j.heldBy(t, s.Cycle) != 0 {
 			return // Its reason is for heldStatus.
 		}
@@ -401,5 +409,6 @@ func (j *judge) ending(t *trade) {
 
 // struck reports whether an obligation was rejected untried.
 func struck(s *pb.Status) bool {
-	return s.State == pb.Status_STATE_REJECTED && (isBar(s.Refusal.GetReason()) || s.Refusal.GetReason() == "CANCELLED" || s.Refusal.GetReason() == "OVER_MANDATE")
+	return s.State == pb.Status_STATE_REJECTED && (isBar(s.Refusal.GetReason()) ||
+		slices.Contains([]string{"CANCELLED", "OVER_MANDATE", "OPEN_REJECTED", "TERM_OVER"}, s.Refusal.GetReason()))
 }

@@ -74,7 +74,7 @@ func (j *judge) feeds() {
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
 			if x.Kind != sdkFeed && o.Obligation != nil {
-				rows[partyTo{x.q.Pass.GetMember(), j.obligation(identityOf(o.Obligation), o.PartOf.GetPart())}] = uint64(o.Row)
+				rows[partyTo{x.q.Pass.GetMember(), j.listedIn(o)}] = uint64(o.Row)
 			}
 		}
 	}
@@ -152,10 +152,14 @@ func (j *judge) previews(trades map[feed][]*trade) {
 			for cycle := max(t.first, after+1); doomed && cycle < t.cancelled.cycle; cycle++ {
 				doomed = j.beforeItsDate(t, cycle) // A cancellation loses only to an earlier cycle that tries the obligation.
 			}
+			cancelledBy := t.cancelled.batch
+			if t.open != nil { // A cancellation is sure to take a close only in its first cycle.
+				doomed, cancelledBy = t.open.cancelled.cycle == t.first, t.open.cancelled.batch
+			}
 			id := partID{identity: identityOf(t.saved), part: t.partOf.GetPart()}
 			o, good := listed[id], false
 			if delete(listed, id); o != nil {
-				good = t.final.Cycle > after && j.says(o, t, after) && !(doomed && t.cancelled.batch <= x.q.ToBatch)
+				good = t.final.Cycle > after && j.says(o, t, after) && !(doomed && cancelledBy <= x.q.ToBatch)
 			} else {
 				good = t.final.Cycle <= after || doomed || t.batch > x.q.ToBatch || x.r.Next.GetCycle() <= after
 			}

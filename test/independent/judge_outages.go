@@ -169,7 +169,7 @@ func (j *judge) timeToFund() {
 	}
 	outages := j.outages()
 	for id, t := range j.obligations() {
-		if t.final.State != pb.Status_STATE_REJECTED || struck(t.final) || isDated(t.saved) || j.net.protocolVersion(t.first) < 3 {
+		if t.final.State != pb.Status_STATE_REJECTED || struck(t.final) || isDated(t.saved) || j.endsTerm(t, t.final.Cycle) || j.net.protocolVersion(t.first) < 3 {
 			continue
 		}
 		due := j.net.cutoff(t.first + j.net.configVersionOf(t.final.Cycle).carry)

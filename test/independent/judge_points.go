@@ -161,7 +161,7 @@ func (j *judge) sumsUp(x exchange[*pb.GetFundingRequest, *pb.GetFundingResponse]
 		}
 		possibleIn.add(gets, got)
 		amendedSince := j.newest(x.Got).since > o.Status.FirstCycle
-		if !amendedSince && !isQueued(o.Status) && o.OnHoldSince <= after+1 && (o.Status.FirstCycle <= after || terms.Venue == "" && !isDated(terms)) {
+		if !amendedSince && !j.mayBeHeld(o) && !isQueued(o.Status) && o.OnHoldSince <= after+1 && (o.Status.FirstCycle <= after || terms.Venue == "" && !isDated(terms)) {
 			sureIn.add(gets, got)
 		}
 	}

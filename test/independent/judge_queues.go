@@ -3,7 +3,6 @@ package main
 // This file judges the venues' trades that wait for room under their mandates, in version 3. No run has an outage that version 2 would notice.
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -20,7 +19,7 @@ func (j *judge) findQueues() {
 	dequeued := map[turn]bool{}
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
-			t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
+			t := j.listedIn(o)
 			if t == nil || t.saved.GetVenue() == "" {
 				continue
 			}

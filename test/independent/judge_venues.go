@@ -511,7 +511,7 @@ func (j *judge) exceptionFeeds() {
 		for _, t := range due[cycle] {
 			id := identityOf(t.saved)
 			switch {
-			case j.net.shard(id) != uint64(x.q.Shard) || !slices.Contains([]string{id.buyer, id.seller, id.venue}, reader) && reader != operatorName(0):
+			case j.shardOf(t) != uint64(x.q.Shard) || !slices.Contains([]string{id.buyer, id.seller, id.venue}, reader) && reader != operatorName(0):
 			case t.first < x.q.From.GetFirstCycle() || short && t.first >= x.r.Next.FirstCycle:
 			case t.final.State == pb.Status_STATE_SETTLED && t.final.Cycle == t.first:
 				unlisted++
@@ -521,7 +521,7 @@ func (j *judge) exceptionFeeds() {
 		}
 		right := x.r.Unlisted == unlisted && (short || x.r.Next.GetCycle() == cycle+1)
 		for _, o := range x.r.Outcomes {
-			t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
+			t := j.listedIn(o)
 			if !want[t] || !j.says(o, t, cycle) {
 				right = false
 				continue

@@ -3,7 +3,6 @@ package main
 // This file judges how a wait for room ends, and what a queue spares, by the section "Queues" of spec/mandates.md.
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -111,7 +110,7 @@ func (j *judge) findAwaiting() {
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
 			if s := o.Status.GetShortfall(); s.GetMember() != "" && s.Asset != "" {
-				t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
+				t := j.listedIn(o)
 				short[turn{trade: t, cycle: o.Status.Cycle}] = account{member: s.Member, asset: s.Asset}
 			}
 		}

@@ -22,10 +22,14 @@ var kindsByNumber = []string{"", freeKind, paymentKind}
 
 // flagsAndKind encodes all of the timing that follows the time for acceptance.
 func flagsAndKind(o *pb.Obligation) enc {
-	if o.Kind == "" {
-		return enc{}.byte(flag01(o.MayHold))
+	e := enc{}.byte(flag01(o.MayHold) + 2*flag01(o.Kind != "") + 4*flag01(hasClose(o)))
+	if o.Kind != "" {
+		e = e.byte(slices.Index(kindsByNumber, o.Kind))
 	}
-	return enc{}.byte(flag01(o.MayHold) + 2).byte(slices.Index(kindsByNumber, o.Kind))
+	if hasClose(o) {
+		e = e.uint(o.CloseMs).uint(uint64(o.CloseLastDay)).uint(o.CloseCash)
+	}
+	return e
 }
 
 func (d *dec) flagsAndKind(o *pb.Obligation) {
@@ -34,11 +38,14 @@ func (d *dec) flagsAndKind(o *pb.Obligation) {
 	if flags&2 != 0 {
 		o.Kind = kindsByNumber[d.byte()%len(kindsByNumber)]
 	}
+	if flags&4 != 0 {
+		o.CloseMs, o.CloseLastDay, o.CloseCash = d.uint(), uint32(d.uint()), d.uint()
+	}
 }
 
-// encodeDiffers gives a second byte only to the answer to a row that has a kind.
+// encodeDiffers gives a second byte only to the answer to a row that has a kind or a close.
 func encodeDiffers(o *pb.Obligation, a *pb.Answer) enc {
-	if o.Kind == "" {
+	if !hasLaterTerms(o) {
 		return enc{}.byte(int(a.Differs))
 	}
 	return enc{}.byte(int(a.Differs % 256)).byte(int(a.Differs / 256))
@@ -51,13 +58,13 @@ func checkAmounts(o *pb.Obligation) string {
 		}
 		return checkAmount(value)
 	}
-	return cmp.Or(unless(o.Kind == "" || o.Venue == "" && slices.Contains(kindsByNumber, o.Kind), "BAD_KIND"),
+	return cmp.Or(unless(!hasLaterTerms(o) || o.Venue == "" && slices.Contains(kindsByNumber, o.Kind), "BAD_KIND"),
 		amount(o.Quantity, o.Kind == paymentKind), amount(o.Cash, o.Kind == freeKind))
 }
 
 // checkKindInForce comes after the other checks of the terms, since the load sends an earlier version no row with two faults.
 func (n *network) checkKindInForce(ed *configVersion, o *pb.Obligation) string {
-	return unless(o.Kind == "" || n.protocolVersion(ed.since) >= 4, "KIND_NOT_IN_FORCE")
+	return unless(!hasLaterTerms(o) || n.protocolVersion(ed.since) >= 4, "KIND_NOT_IN_FORCE")
 }
 
 // movedSecurity returns the asset whose delisting bars an obligation. For a payment that is cash, which cannot be delisted.

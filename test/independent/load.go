@@ -81,7 +81,7 @@ func (r *run) sign(name string, group int, digest hash) []byte {
 func (n *network) takesGeneralAuthTokens() bool { return n.Version < 3 }
 
 func (r *run) authTokenUntil(ed *configVersion, name string, group int, expires time.Time) *pb.Pass {
-	p := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Edition: uint32(ed.number)}
+	p := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Edition: uint32(ed.number), ReadsRepos: true}
 	digest := r.net.authTokenDigest(p, group)
 	p.Signature = ed25519.Sign(r.secret(ed, name, group), digest[:])
 	life := expires.Sub(clock())
@@ -97,7 +97,7 @@ func (r *run) authTokenUntil(ed *configVersion, name string, group int, expires 
 	var byNode [nodeCount]atomic.Pointer[pb.Pass]
 	r.narrowers.Store(string(p.Signature), func(node int) *pb.Pass {
 		if byNode[node].Load() == nil {
-			narrow := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Only: uint32(slices.Index(groups[groupOf(node)], node) + 1)}
+			narrow := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Only: uint32(slices.Index(groups[groupOf(node)], node) + 1), ReadsRepos: true}
 			digest := r.net.authTokenDigest(narrow, group)
 			narrow.Signature = ed25519.Sign(r.secret(ed, name, group), digest[:])
 			note(narrow)
@@ -196,8 +196,8 @@ func (r *run) send(request *pb.SubmitRequest) *pb.SubmitResponse {
 		}
 		if i < len(response.GetAnswers()) && response.Answers[i].Cycle != 0 {
 			r.acknowledged = append(r.acknowledged, identityOf(o))
-			if o.Shape != 0 {
-				r.shapes[identityOf(o)] = o.Shape
+			if partsOf(o) != 0 {
+				r.shapes[identityOf(o)] = partsOf(o)
 				r.shapedTrades = append(r.shapedTrades, o)
 			}
 		}
@@ -333,6 +333,7 @@ func (r *run) startWriters(ctx context.Context) {
 	r.startMarking(ctx)
 	r.startVetoing(ctx)
 	r.startKinds(ctx)
+	r.startRepos(ctx)
 	for _, vault := range vaults {
 		r.every(ctx, &r.writers, vault, r.paced(100*ms), func(dice *rand.Rand) { r.raidVault(dice, vault) })
 	}

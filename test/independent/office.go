@@ -142,6 +142,7 @@ func (r *run) followThroughSDK(ctx context.Context, member string, cursor *clien
 				Obligation: &pb.Obligation{
 					TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue, Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash,
 					SettlementDate: uint32(o.SettlementDate), LastDay: uint32(o.Timing.LastDay), AcceptByMs: o.AcceptByMS, MayHold: o.MayHold, Kind: o.Kind.Name(),
+					CloseMs: o.CloseMS, CloseLastDay: uint32(o.CloseLastDay), CloseCash: o.CloseCash,
 				},
 				Status: &pb.Status{State: states[o.State], FirstCycle: o.FirstCycle, Cycle: o.Status.Cycle},
 			})

@@ -51,6 +51,7 @@ const (
 	previewsTrue
 	statementsTrue
 	shapesHold
+	reposClose
 	atOnePoint
 	bothSides
 	pairsOrdinary
@@ -147,6 +148,7 @@ var titles = [promiseEnd]string{
 	feedsWhole:        "A feed has no gap or repeat",
 	previewsTrue:      "Funding counts all that is unsettled",
 	statementsTrue:    "Statements are the books, however old",
+	reposClose:        "A close is tried only after its open has settled, and no party can stop it",
 	shapesHold:        "A shaped trade is divided as both parties signed it, and each part ends by itself",
 	atOnePoint:        "An answer is true at the point that it names",
 

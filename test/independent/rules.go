@@ -99,7 +99,7 @@ func (ed *configVersion) checkTerms(o *pb.Obligation) string {
 		ed.checkIdentity(identityOf(o).message()),
 		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
 		checkAmounts(o),
-		unless(o.Shape == 0 || divide(o) != nil, "BAD_SHAPE"),
+		unless(o.Shape == 0 || !hasClose(o) && divide(o) != nil, "BAD_SHAPE"),
 		checkTiming(o))
 }
 
@@ -151,7 +151,7 @@ func atTheDoor(reason string) bool {
 	return slices.Contains([]string{
 		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
 		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_KIND", "KIND_NOT_IN_FORCE", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
-		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY", "BAD_SIDE", "BAD_TOLERANCE", "BAD_MODIFICATION",
+		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY", "BAD_CLOSE_TIME", "BAD_CLOSE_LAST_DAY", "BAD_CLOSE_CASH", "BAD_SIDE", "BAD_TOLERANCE", "BAD_MODIFICATION",
 	}, reason)
 }
 

@@ -16,8 +16,11 @@ import (
 
 const mostParts = 16
 
-// divide returns the parts of a shaped trade, without signatures. It returns none if the shape is bad.
+// divide returns the parts of a shaped trade or a repo, without signatures. It returns none if the shape is bad.
 func divide(o *pb.Obligation) []*pb.Obligation {
+	if hasClose(o) {
+		return legsOf(o)
+	}
 	if o.Shape < 2 || o.Shape > mostParts || o.Quantity == 0 {
 		return nil
 	}
@@ -126,5 +129,5 @@ func (r *run) readShaped(ctx context.Context, dice *rand.Rand, node int) {
 	id := identityOf(o).message()
 	authToken := r.authToken(pick(dice, []string{o.Buyer, o.Seller, thin[0]}), council)
 	r.call(ctx, node, &pb.GetStatusRequest{Pass: authToken, Identities: []*pb.Identity{id}})
-	r.call(ctx, node, &pb.GetOutcomeProofRequest{Pass: authToken, Identity: id, Part: dice.Uint32N(o.Shape + 2)})
+	r.call(ctx, node, &pb.GetOutcomeProofRequest{Pass: authToken, Identity: id, Part: dice.Uint32N(partsOf(o) + 2)})
 }

@@ -308,7 +308,7 @@ func obligationTerms(o *pb.Obligation) enc {
 	if o.Shape != 0 {
 		e = enc{2, byte(o.Shape)}
 	}
-	if isDated(o) || o.AcceptByMs != 0 || o.MayHold || o.Kind != "" {
+	if isDated(o) || o.AcceptByMs != 0 || o.MayHold || hasLaterTerms(o) {
 		e = e.byte(4).uint(uint64(o.SettlementDate)).uint(uint64(o.LastDay)).uint(o.AcceptByMs).raw(flagsAndKind(o))
 	}
 	return e.raw(identityOf(o).encode()).text(o.Isin).uint(o.Quantity).uint(o.Cash)
