@@ -16,7 +16,7 @@ type sideFacts struct {
 	terms                    *pb.Obligation // as first sent with a good signature
 	firstSent                int64
 	kept, matched, withdrawn int64
-	conflicted               bool
+	conflicted, late         bool
 	match                    *pb.Match
 	// withdrawalSent is when its withdrawal was first sent, and beaten says that it got ALREADY_MATCHED.
 	withdrawalSent int64
@@ -104,6 +104,9 @@ func (j *judge) oneSidedAnswer(e *entry, o *pb.Obligation, a *pb.Answer) *pb.Obl
 		s.kept = cmp.Or(s.kept, e.Got)
 	case "SIDE_WITHDRAWN":
 		j.hold(withdrawnForGood, "a side is withdrawn only by its sender", s.withdrawalSent != 0 && s.withdrawalSent < e.Got, e, o)
+	case "TOO_LATE", "SIDE_EXPIRED":
+		s.late = true
+		j.hold(badInput, "a good side comes too late, or expires, only once its close is due", j.closeDue(o, j.net.open(e.Got)), e, o, a)
 	case "CONFLICT":
 		s.conflicted = true
 		j.sideChecks = append(j.sideChecks, func() {
@@ -218,6 +221,8 @@ func (s *sideFacts) finalState() pb.SideStatus_State {
 	switch {
 	case s.match != nil:
 		return pb.SideStatus_STATE_MATCHED
+	case s.late:
+		return pb.SideStatus_STATE_EXPIRED
 	case s.conflicted:
 		return pb.SideStatus_STATE_CONFLICT
 	case s.withdrawn != 0:

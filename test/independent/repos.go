@@ -82,10 +82,7 @@ func (r *run) awaitCloses(dice *rand.Rand, repos []*pb.Identity) {
 		some := repos[:min(len(repos), 256)]
 		response, _ := r.call(r.ctx, pick(dice, groups[council]), &pb.GetStatusRequest{Pass: r.authToken(lender, council), Identities: some}).(*pb.GetStatusResponse)
 		for i, s := range response.GetStatuses() {
-			r.mu.Lock()
-			saved := r.shapes[identityIn(some[i])] != 0
-			r.mu.Unlock()
-			if !saved || len(s.Parts) == 2 && isFinal(s.Parts[1].Status) {
+			if r.somePart(identityIn(some[i])) == 0 || len(s.Parts) == 2 && isFinal(s.Parts[1].Status) {
 				some[i] = nil
 			}
 		}
@@ -142,6 +139,9 @@ func (r *run) lend(dice *rand.Rand, twist int) *pb.Identity {
 		holder := pick(dice, []pb.Party{buyer, seller})
 		hold := r.modification(o, holder, 0, true)
 		send(o)()
+		if r.somePart(identityOf(o)) == 0 {
+			break // It came too late.
+		}
 		sleep(r.ctx, upTo(dice, cycle))
 		send(hold)()
 		if sleep(r.ctx, upTo(dice, 3*cycle)) && dice.IntN(3) > 0 {
