@@ -158,6 +158,7 @@ func vectors() object {
 		"sides":         sideVectors(),
 		"modifications": modificationVectors(),
 		"kinds":         kindVectors(),
+		"repos":         repoVectors(),
 		"seals":         sealVectors(),
 		"trees": each([]int{1, 2, 3, 7}, func(n int) object {
 			items := [][]byte{{}, {1}, {2}, {3}, {4}, {5}, {6}}[:n]
