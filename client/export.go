@@ -18,6 +18,7 @@ import (
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
@@ -42,6 +43,9 @@ type Export struct {
 	Timeout time.Duration
 	// Progress, unless nil, is told of audit records as they are expected and as they arrive. Calls may overlap.
 	Progress func(expected, arrived int64)
+
+	// daily is set by [Handle.ExportNew].
+	daily *dailyExport
 }
 
 // Export saves a group's part of the history, for an audit. The handle must be an operator's for the
@@ -77,6 +81,10 @@ func (h *Handle) export(ctx context.Context, g protocol.Group, e Export) error {
 		if err := x.signedHead(ctx); err != nil {
 			return cmp.Or(all.Wait(), err)
 		}
+		if e.daily != nil {
+			all.Go(func() error { return x.saveNew(ctx) })
+			continue
+		}
 		e.Progress(int64(x.end.Claim.Number), 0)
 		all.Go(func() error { return x.save(ctx) })
 	}
@@ -90,6 +98,10 @@ type exporter struct {
 	name   auditlog.Name
 	shard  *uint32
 	end    protocol.Attestation
+	// after is where the file begins, unless that is the genesis.
+	after auditlog.Head
+	// sources has the seats in the order in which they are asked for closing states.
+	sources []*node
 
 	mu    sync.Mutex
 	saved uint64 // how many audit records Progress has been told of
@@ -206,7 +218,7 @@ func (x *exporter) sign(ctx context.Context, auditRecords uint64, timeout time.D
 // save fetches the audit log from one node, and turns to the next if that fails. A slow node cannot be told from a slow
 // link, so none is dropped for that. After each timeout another is raced against it, until an honest one must be among them.
 func (x *exporter) save(ctx context.Context) (err error) {
-	file, err := os.OpenFile(filepath.Join(x.Dir, x.name.File()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(filepath.Join(x.Dir, daily.PartName(x.name, x.after.AuditRecords)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -251,12 +263,17 @@ func (x *exporter) save(ctx context.Context) (err error) {
 	return &UnansweredError{Group: g, Cause: cmp.Or(ctx.Err(), errNoAgreement), Last: last}
 }
 
+// server returns the process that has the audit log for a seat, which may have changed hands since the seats were ranked.
+func (x *exporter) server(n *node) *node {
+	if x.shard != nil {
+		return x.handle.client.holder(n.id, int(*x.shard))
+	}
+	return x.handle.client.seat(n.id)
+}
+
 // download writes into the file only what a quorum has vouched for. So several can share it, for they write the same bytes.
 func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) error {
-	n = x.handle.client.seat(n.id) // It may have changed hands since the seats were ranked.
-	if x.shard != nil {
-		n = x.handle.client.holder(n.id, int(*x.shard))
-	}
+	n = x.server(n)
 	authToken, err := x.handle.authToken(n)
 	if err != nil {
 		return err
@@ -265,7 +282,7 @@ func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) erro
 	defer cancel()
 	stalled := time.AfterFunc(x.Timeout, cancel)
 	defer stalled.Stop()
-	stream, err := n.history.ReadTape(ctx, &pb.ReadTapeRequest{Pass: authToken, Shard: x.shard, Frames: x.end.Claim.Number})
+	stream, err := n.history.ReadTape(ctx, &pb.ReadTapeRequest{Pass: authToken, Shard: x.shard, Frames: x.end.Claim.Number, After: x.after.AuditRecords})
 	if err != nil {
 		return err
 	}
@@ -273,7 +290,7 @@ func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) erro
 	defer cancel() // This runs first, so that Close does not wait for the node.
 
 	network := x.handle.client.Network()
-	header := auditlog.Header(network, x.end)
+	header := append(auditlog.PartHeader(x.after), auditlog.Header(network, x.end)...)
 	blocks, err := auditlog.NewReader(&auditLogReceiver{receive: stream.Receive, data: header}, network, x.name)
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
@@ -40,6 +41,8 @@ type checkpoint struct {
 	snapshot []byte
 	// more continues the snapshot, in a checkpoint that is being taken.
 	more [][]byte
+	// closes, unless it is nil, says that such a checkpoint is a closing state.
+	closes *daily.Closing
 }
 
 func (c checkpoint) day() protocol.Date { return protocol.Date(c.contents.Today.Date) }
@@ -243,6 +246,7 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 	if err != nil {
 		return err
 	}
+	c.keepIfClosing(next)
 	if err := c.write(next); err != nil {
 		return err
 	}

@@ -97,16 +97,7 @@ func Follow[M machine.StateMachine[Out], Out any](n *Node, setup Setup[M, Out]) 
 		return nil, err
 	}
 	f := &Follower[M, Out]{checkpoints: c, node: n, setup: setup, stateMachine: setup.Build(c.records()), auditLog: auditlog.New(setup.Name, c.records())}
-	series := &c.archive.Series
-	for key := range machine.SlotKeys {
-		series[key] = machine.SlotSeries
-	}
-	series[auditlog.KeyAuditRecord] = 1
-	if dated, ok := any(f.stateMachine).(machine.Dated); ok {
-		for _, key := range dated.Serials() {
-			series[key] = 1
-		}
-	}
+	c.archive.Series = auditlog.Series(f.stateMachine)
 	if _, settles := any(f.stateMachine).(machine.Settler); settles && n.history != nil {
 		n.history.books = f
 	}
@@ -231,7 +222,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 }
 
 func (f *Follower[M, Out]) takeCheckpoint(ctx context.Context) {
-	f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: f.auditLog.Head().Append(nil), more: machine.SnapshotParts(f.stateMachine)}, f.days())
+	f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: f.auditLog.Head().Append(nil), more: machine.SnapshotParts(f.stateMachine), closes: f.closes()}, f.days())
 	f.since = f.stretch()
 }
 

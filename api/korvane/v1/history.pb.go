@@ -29,7 +29,9 @@ type SignTapeRequest struct {
 	// Names a shard's audit log. Without it the audit log is the council's own, or the ledger's.
 	Shard *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	// Without it, all that the node has.
-	Frames        *uint64 `protobuf:"varint,3,opt,name=frames,proto3,oneof" json:"frames,omitempty"`
+	Frames *uint64 `protobuf:"varint,3,opt,name=frames,proto3,oneof" json:"frames,omitempty"`
+	// Asks also for the closing states that the node keeps.
+	ClosingStates bool `protobuf:"varint,4,opt,name=closing_states,json=closingStates,proto3" json:"closing_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,10 +87,19 @@ func (x *SignTapeRequest) GetFrames() uint64 {
 	return 0
 }
 
+func (x *SignTapeRequest) GetClosingStates() bool {
+	if x != nil {
+		return x.ClosingStates
+	}
+	return false
+}
+
 type SignTapeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded attestation with this node's share alone.
-	Attestation   []byte `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Attestation []byte `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// Each is an encoded description, and then an attestation of it with this node's share alone. The oldest comes first.
+	ClosingStates [][]byte `protobuf:"bytes,2,rep,name=closing_states,json=closingStates,proto3" json:"closing_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,11 +141,24 @@ func (x *SignTapeResponse) GetAttestation() []byte {
 	return nil
 }
 
+func (x *SignTapeResponse) GetClosingStates() [][]byte {
+	if x != nil {
+		return x.ClosingStates
+	}
+	return nil
+}
+
 type ReadTapeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Shard         *uint32                `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
-	Frames        uint64                 `protobuf:"varint,3,opt,name=frames,proto3" json:"frames,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pass   *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Shard  *uint32                `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Frames uint64                 `protobuf:"varint,3,opt,name=frames,proto3" json:"frames,omitempty"`
+	// Leaves out so many records at the start.
+	After uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	// Asks, in place of any records, for the checkpoint of the closing state that follows `frames` records.
+	ClosingState bool `protobuf:"varint,5,opt,name=closing_state,json=closingState,proto3" json:"closing_state,omitempty"`
+	// Asks, in place of any records, for the blobs with these hashes. At most 64.
+	Blobs         [][]byte `protobuf:"bytes,6,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +212,27 @@ func (x *ReadTapeRequest) GetFrames() uint64 {
 		return x.Frames
 	}
 	return 0
+}
+
+func (x *ReadTapeRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ReadTapeRequest) GetClosingState() bool {
+	if x != nil {
+		return x.ClosingState
+	}
+	return false
+}
+
+func (x *ReadTapeRequest) GetBlobs() [][]byte {
+	if x != nil {
+		return x.Blobs
+	}
+	return nil
 }
 
 type ReadTapeResponse struct {
@@ -565,19 +610,24 @@ var File_korvane_v1_history_proto protoreflect.FileDescriptor
 const file_korvane_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18korvane/v1/history.proto\x12\n" +
-	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\x84\x01\n" +
+	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\xab\x01\n" +
 	"\x0fSignTapeRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1b\n" +
-	"\x06frames\x18\x03 \x01(\x04H\x01R\x06frames\x88\x01\x01B\b\n" +
+	"\x06frames\x18\x03 \x01(\x04H\x01R\x06frames\x88\x01\x01\x12%\n" +
+	"\x0eclosing_states\x18\x04 \x01(\bR\rclosingStatesB\b\n" +
 	"\x06_shardB\t\n" +
-	"\a_frames\"4\n" +
+	"\a_frames\"[\n" +
 	"\x10SignTapeResponse\x12 \n" +
-	"\vattestation\x18\x01 \x01(\fR\vattestation\"t\n" +
+	"\vattestation\x18\x01 \x01(\fR\vattestation\x12%\n" +
+	"\x0eclosing_states\x18\x02 \x03(\fR\rclosingStates\"\xc5\x01\n" +
 	"\x0fReadTapeRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x16\n" +
-	"\x06frames\x18\x03 \x01(\x04R\x06framesB\b\n" +
+	"\x06frames\x18\x03 \x01(\x04R\x06frames\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12#\n" +
+	"\rclosing_state\x18\x05 \x01(\bR\fclosingState\x12\x14\n" +
+	"\x05blobs\x18\x06 \x03(\fR\x05blobsB\b\n" +
 	"\x06_shard\"&\n" +
 	"\x10ReadTapeResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x84\x01\n" +

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/protocol"
 )
 
@@ -31,6 +33,7 @@ type Audited interface {
 	AuditLog() *auditlog.Log
 	History() machine.Records
 	AwaitRecorded(context.Context) error
+	ClosingStates() daily.Keeper
 }
 
 // AuditLogs returns the follower of a shard, or for nil the node's main one. It returns nil if there is none.
@@ -83,10 +86,22 @@ func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*p
 	}
 	if reached {
 		if share, ok := h.node.Attester.Sign(head.SignedHead(h.node.Net(), h.node.Group)); ok {
-			return &pb.SignTapeResponse{Attestation: share.Append(nil)}, nil
+			return &pb.SignTapeResponse{Attestation: share.Append(nil), ClosingStates: h.signClosingStates(t, request.ClosingStates)}, nil
 		}
 	}
 	return nil, api.Error(protocol.NotReady)
+}
+
+func (h *history) signClosingStates(t Audited, wanted bool) (signed [][]byte) {
+	if !wanted {
+		return nil
+	}
+	for _, c := range t.ClosingStates().List() {
+		if share, ok := h.node.Attester.Sign(c.Claim(h.node.Net())); ok {
+			signed = append(signed, share.Append(c.Append(nil)))
+		}
+	}
+	return signed
 }
 
 func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, stream korvanev1connect.HistoryServiceReadTapeServerStream) error {
@@ -102,7 +117,19 @@ func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, str
 	blob := func(hash protocol.Hash) ([]byte, error) {
 		return h.node.Fetcher.RecallBlob(ctx, auditLogPatience, hash)
 	}
-	away := replica.Recall(ctx, auditLogPatience, t.History(), func(records machine.Records) { err = t.AuditLog().In(records).Copy(w, request.Frames, blob) })
+	var away error
+	switch {
+	case len(request.Blobs) > 0:
+		err = copyBlobs(w, request.Blobs, blob)
+	case request.ClosingState:
+		if t.ClosingStates().Copy(w, request.Frames) != nil {
+			return api.Error(protocol.NotReady)
+		}
+	default:
+		away = replica.Recall(ctx, auditLogPatience, t.History(), func(records machine.Records) {
+			err = t.AuditLog().In(records).CopyAfter(w, request.After, request.Frames, blob)
+		})
+	}
 	if away != nil || errors.Is(err, replica.ErrArchiveAway) {
 		return api.ArchiveAway()
 	}
@@ -110,6 +137,22 @@ func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, str
 		return err
 	}
 	return w.Flush()
+}
+
+func copyBlobs(w io.Writer, hashes [][]byte, blob func(protocol.Hash) ([]byte, error)) error {
+	if len(hashes) > daily.BlobsPerCall || slices.ContainsFunc(hashes, func(hash []byte) bool { return len(hash) != len(protocol.Hash{}) }) {
+		return api.Error(protocol.Malformed)
+	}
+	for _, hash := range hashes {
+		data, err := blob(protocol.Hash(hash))
+		if err == nil {
+			err = auditlog.WriteChunk(w, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type auditLogSender struct {

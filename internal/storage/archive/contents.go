@@ -218,8 +218,12 @@ func (s *Series) place(key []byte) (p place, serial bool) {
 	return place{series: binary.BigEndian.Uint32(padded[:]), number: binary.BigEndian.Uint64(padded[4:])}, true
 }
 
-func (s *Series) rangesOf(volume []byte) (all ranges) {
+func (s *Series) rangesOf(volume []byte) ranges {
 	_, records, _ := split(volume)
+	return s.rangesIn(records)
+}
+
+func (s *Series) rangesIn(records []byte) (all ranges) {
 	for key, _, rest, ok := index.Cut(records); ok; key, _, rest, ok = index.Cut(rest) {
 		p, _ := s.place(key)
 		if last := len(all) - 1; last >= 0 && all[last].series == p.series && all[last].high <= p.number {

@@ -106,7 +106,12 @@ func Header(net *protocol.Network, signedHead protocol.Attestation) []byte {
 
 // Copy writes the first so many audit records, with their blobs.
 func (t *Log) Copy(w io.Writer, auditRecords uint64, blob func(protocol.Hash) ([]byte, error)) error {
-	for number := uint64(1); number <= auditRecords; number++ {
+	return t.CopyAfter(w, 0, auditRecords, blob)
+}
+
+// CopyAfter is Copy without some audit records at the start.
+func (t *Log) CopyAfter(w io.Writer, after, auditRecords uint64, blob func(protocol.Hash) ([]byte, error)) error {
+	for number := min(after, auditRecords) + 1; number <= auditRecords; number++ {
 		record, ok := t.records.Get(auditRecordKey(number))
 		if !ok {
 			return fmt.Errorf("the audit log has no record %d", number)
@@ -180,6 +185,8 @@ type Reader struct {
 
 	net       *protocol.Network
 	from      *bufio.Reader
+	fileEnd   protocol.Claim // the signed head of the file that is being read
+	more      func() (*Reader, error)
 	head      Head
 	height    uint64
 	epoch     uint32
@@ -192,6 +199,12 @@ var laterVersion = regexp.MustCompile(`^([2-9]|[1-9][0-9]{1,3})\n$`)
 func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error) {
 	r := &Reader{net: net, from: bufio.NewReaderSize(file, 64<<10), head: start(name.StateMachine)}
 	line, _ := r.from.ReadSlice('\n')
+	if string(line) == partLine {
+		if err := r.readStart(); err != nil {
+			return nil, err
+		}
+		line, _ = r.from.ReadSlice('\n')
+	}
 	salvaged := string(line) == salvagedLine
 	switch found, isAuditLog := bytes.CutPrefix(line, []byte(magic)); {
 	case salvaged:
@@ -213,9 +226,11 @@ func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error
 	rest := wire.NewReader(chunk)
 	r.SignedHead = protocol.ReadAttestation(rest)
 	handovers := protocol.ReadHandovers(rest)
-	if s := r.SignedHead.Claim; rest.Done() != nil || s.Kind != protocol.SignedHead || s.Speaker() != name.Group || len(handovers) != int(r.SignedHead.Epoch) {
+	if s := r.SignedHead.Claim; rest.Done() != nil || s.Kind != protocol.SignedHead || s.Speaker() != name.Group || len(handovers) != int(r.SignedHead.Epoch) ||
+		s.Number < r.head.AuditRecords {
 		return nil, errors.New("its signed head is malformed")
 	}
+	r.fileEnd = r.SignedHead.Claim
 	if err := net.Learn(handovers...); err != nil {
 		return nil, err
 	}
@@ -228,7 +243,8 @@ func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error
 	return r, nil
 }
 
-var errCutShort = errors.New("the file is cut short, or a length in it is damaged")
+// ErrCutShort says that a chunk is not whole.
+var ErrCutShort = errors.New("the file is cut short, or a length in it is damaged")
 
 func (r *Reader) chunk() ([]byte, error) { return ReadChunk(r.from) }
 
@@ -238,14 +254,14 @@ func ReadChunk(from io.Reader) ([]byte, error) {
 	_, err := io.ReadFull(from, length[:])
 	size := binary.BigEndian.Uint32(length[:])
 	if size > maxChunk {
-		return nil, errCutShort
+		return nil, ErrCutShort
 	}
 	chunk := make([]byte, size)
 	if err == nil {
 		_, err = io.ReadFull(from, chunk)
 	}
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
-		err = errCutShort
+		err = ErrCutShort
 	}
 	return chunk, err
 }
@@ -285,14 +301,10 @@ func (r *Reader) Skim(visit func(head Head, chunk []byte) error) error {
 }
 
 func (r *Reader) next(visit func(head Head, chunk []byte) error) (*Block, error) {
-	if s := r.SignedHead.Claim; r.head.AuditRecords == s.Number {
-		if r.head.SignedHead(r.net, s.Speaker()).Root != s.Root {
-			return nil, errors.New("the audit records are not those that the signed head vouches for")
-		}
-		if _, err := r.from.ReadByte(); err != nil {
+	for r.head.AuditRecords == r.fileEnd.Number {
+		if err := r.endFile(); err != nil {
 			return nil, err
 		}
-		return nil, errors.New("there is more after the last audit record")
 	}
 	record, err := r.chunk()
 	if err != nil {

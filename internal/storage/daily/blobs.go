@@ -1,0 +1,107 @@
+package daily
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+)
+
+// ErrNoBlob says that an export lacks something that a closing state names, or has it only with damage.
+var ErrNoBlob = errors.New("the export lacks it, or its copy is damaged")
+
+// Blobs finds by their hashes what the closing states of one audit log name. It looks through the newest files
+// first, and through no more than it must, so recent blobs cost the same at any age. It is safe for concurrent use.
+type Blobs struct {
+	mu              sync.Mutex
+	closings, parts []File // that have not been looked through
+	places          map[protocol.Hash]place
+}
+
+type place struct {
+	path   *string
+	offset int64
+	size   int
+}
+
+// Blobs returns a new finder.
+func (l Log) Blobs() *Blobs {
+	b := &Blobs{parts: l.Parts, places: map[protocol.Hash]place{}}
+	for _, c := range l.Closings {
+		b.closings = append(b.closings, c.File)
+	}
+	return b
+}
+
+// Volume returns a volume, or a day's list of them.
+func (b *Blobs) Volume(hash protocol.Hash) ([]byte, error) { return b.get(hash, false) }
+
+// Kept returns a blob that a volume keeps.
+func (b *Blobs) Kept(hash protocol.Hash) ([]byte, error) { return b.get(hash, true) }
+
+func (b *Blobs) get(hash protocol.Hash, kept bool) ([]byte, error) {
+	p, err := b.find(hash, kept)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(*p.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	blob := make([]byte, p.size)
+	if _, err := file.ReadAt(blob, p.offset); err != nil && err != io.EOF {
+		return nil, err
+	}
+	if sha256.Sum256(blob) != hash {
+		return nil, fmt.Errorf("blob %x in %s: %w", hash, filepath.Base(*p.path), ErrNoBlob)
+	}
+	return blob, nil
+}
+
+func (b *Blobs) find(hash protocol.Hash, kept bool) (p place, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for found := false; err == nil; {
+		p, found = b.places[hash]
+		switch {
+		case found:
+			return p, nil
+		case kept && len(b.parts) > 0:
+			err = b.lookThrough(&b.parts, auditlog.LocateBlobs)
+		case len(b.closings) > 0:
+			err = b.lookThrough(&b.closings, locateBlobs)
+		default:
+			err = fmt.Errorf("blob %x: %w", hash, ErrNoBlob)
+		}
+	}
+	return p, err
+}
+
+// lookThrough takes the last of some files. It passes over damage, which may lie beyond all that is wanted.
+func (b *Blobs) lookThrough(files *[]File, locate func(io.ReaderAt, int64, func(protocol.Hash, int64, int)) error) error {
+	path := (*files)[len(*files)-1].Path
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	err = locate(file, info.Size(), func(blob protocol.Hash, offset int64, size int) {
+		b.places[blob] = place{path: &path, offset: offset, size: size}
+	})
+	if _, host := errors.AsType[*os.PathError](err); host {
+		return err
+	}
+	*files = (*files)[:len(*files)-1]
+	return nil
+}
