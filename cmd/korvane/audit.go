@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -28,17 +27,21 @@ func exportCommand() *cobra.Command {
 	var genesis, dir, as, key, shards string
 	var disks []string
 	var timeout time.Duration
-	var asJSON bool
+	var asJSON, daily, fromClosing bool
 	cmd := &cobra.Command{
-		Use:   "export --history DIR [--as OPERATOR --key FILE | --disk FILE...]",
+		Use:   "export --history DIR [--daily] [--as OPERATOR --key FILE | --disk FILE...]",
 		Short: "Save a network's history, for an audit",
 		Long: `Export saves all that the council or a ledger has done since the genesis, up to a
 point for which a quorum of its nodes has signed. It holds everybody's business, so
 only an authority's operator gets the council's part, and only a ledger's issuer that
 ledger's. An audit needs all three parts in one folder. Export the council's first.
 
+With --daily it adds to the folder only what is new, with each day's closing state, for which a
+quorum signs. Audits and recoveries can begin at those. Run it at least daily: the nodes keep
+four. It exits with 3 unless the network's history extends all that the folder has.
+
 Without --as it exports all three, with the keys that lie beside a test network's genesis.
-Only such a whole export replaces an earlier one, and only if it extends that one. If not, the
+Without --daily, only such a whole export replaces an earlier one, and only if it extends that one. If not, the
 network has lost history: it exits with 3, and leaves the folder alone. A part is never written
 over another, so give each day's parts a new folder, and compare them with audit --extends.
 
@@ -49,6 +52,7 @@ With --disk it reads a group's part from stopped nodes, and needs no key and no 
 Name every disk that is left: what one lacks is taken from another. It says how far they go,
 and how much of that a quorum has signed. It changes nothing on them.`,
 		Example: `  korvane export --history history
+  korvane export --history history --daily
   korvane export --history history --genesis genesis.json --as authority/3 --key operator.key
   korvane export --history history --genesis genesis.json --as reserve --key issuer.key
   korvane export --history history --shards 0-3
@@ -63,9 +67,14 @@ and how much of that a quorum has signed. It changes nothing on them.`,
 	cmd.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait without progress")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the list of files as JSON")
 	cmd.Flags().StringArrayVar(&disks, "disk", nil, "the node.toml `file` of a stopped node; give it again for each worker, and each other node of the group")
+	cmd.Flags().BoolVar(&daily, "daily", false, "add only what the folder lacks, with the signed closing states")
+	cmd.Flags().BoolVar(&fromClosing, "from-closing-state", false, "with --daily, begin a new folder at the latest closing state, and not at the genesis")
 	cmd.MarkFlagsRequiredTogether("as", "key")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if fromClosing && !daily {
+			return usageErrorf("--from-closing-state needs --daily")
+		}
 		if len(disks) > 0 {
 			return exportDisk(cmd, disks, dir, asJSON)
 		}
@@ -89,15 +98,22 @@ and how much of that a quorum has signed. It changes nothing on them.`,
 		}
 		c := client.New(network, client.FailFast())
 		defer c.Close()
-		err = audit.Export(cmd.Context(), c, dir, parts, timeout, cmd.ErrOrStderr())
-		if _, lost := errors.AsType[*audit.NotExtendedError](err); lost {
+		names := audit.Files(network, parts)
+		if daily {
+			names, err = audit.ExportNew(cmd.Context(), c, client.Addition{To: dir, FromClosingState: fromClosing}, parts, timeout, cmd.ErrOrStderr())
+		} else {
+			err = audit.Export(cmd.Context(), c, dir, parts, timeout, cmd.ErrOrStderr())
+		}
+		if _, lost := errors.AsType[*audit.NotExtendedError](err); lost || errors.Is(err, client.ErrHistoryLost) {
 			return exitError{error: err, code: exitNo}
 		} else if err != nil {
 			return withExitCode(err)
 		}
-		var files []string
-		text := ""
-		for _, name := range audit.Files(network, parts) {
+		files, text := []string{}, ""
+		if len(names) == 0 {
+			text = dir + " is up to date.\n"
+		}
+		for _, name := range names {
 			path := filepath.Join(dir, name)
 			files = append(files, path)
 			text = text + "Wrote " + path + "\n"
@@ -130,12 +146,17 @@ func auditCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "audit --history DIR",
-		Short: "Check an exported history offline, from the genesis",
+		Short: "Check an exported history offline",
 		Long: `Audit needs no key and no network. It verifies every signature in what korvane export
 wrote, nets every cycle again, and follows each certificate to both ledgers' receipts,
 balances and supply, through every amendment and change of roster. It names the first
 thing that is wrong. A changed byte or a missing part is wrong too. Only if an export's
 signers have been replaced does it ask the running nodes whether they have that history.
+
+With --results it goes on from where the last audit with that folder came to a closing state,
+and leaves its own result there, signed with --key. That checks as much as an audit from the
+genesis, which holds every closing state against the history. With --from-closing-state it
+takes the latest on its groups' word, and keeps no books of its own. It says where it began.
 
 An older export is sound as far as it goes, so look at the cycle in which it ends. So is
 that of a network which was restored from backups and went on. To find that, name an earlier
@@ -155,6 +176,7 @@ names any cycle's lock that has no certificate in these histories, and so is in 
 It exits with 3 if something is wrong with the history, or if that ends before the cycle.`,
 		Example: `  korvane audit --history history
   korvane audit --history history --genesis genesis.json --json | jq .finding
+  korvane audit --history history --results results --key auditor/member.key
   korvane audit --history tuesday --extends monday
   korvane audit --history history --balances 4711 > balances.csv
   korvane audit --history history --shards 0-3 --reports reports --key auditor/member.key
@@ -165,14 +187,17 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 	cmd.Flags().StringVar(&dir, "history", "", "`folder` that korvane export wrote")
 	cmd.Flags().StringVar(&shards, "shards", "", "audit only these `shards`, such as 0-3,8, and write their reports")
 	cmd.Flags().StringVar(&reports, "reports", "", "`folder` of shards' reports, which is written with --shards and otherwise read")
-	cmd.Flags().String("key", "", "your own key `file`, which signs those reports")
-	cmd.MarkFlagsRequiredTogether("reports", "key")
+	cmd.Flags().String("key", "", "your own key `file`, which signs results and shards' reports")
+	cmd.Flags().String("results", "", "your own `folder` of earlier audits' results, to go on from and to add to")
+	cmd.Flags().Bool("from-closing-state", false, "begin at the latest closing state, unless there is a result to go on from")
 	cmd.Flags().StringVar(&earlier, "extends", "", "`folder` of an earlier export, which this one must extend")
 	cmd.Flags().StringVar(&balances, "balances", "", "print the balances at the end of this `cycle`, or with \"end\" the last ones, if the history is sound")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.Flags().Bool("salvaged", false, "take parts that export --disk wrote, though no quorum has signed their ends")
 	cmd.MarkFlagsMutuallyExclusive("balances", "shards")
 	cmd.MarkFlagsMutuallyExclusive("salvaged", "shards")
+	cmd.MarkFlagsMutuallyExclusive("results", "reports")
+	cmd.MarkFlagsMutuallyExclusive("from-closing-state", "reports")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		network, err := readGenesis(genesis)
@@ -181,6 +206,9 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 		}
 		if cmd.Flags().Changed("extends") && earlier == "" {
 			return exitError{error: errors.New("--extends names no folder"), code: exitUsage}
+		}
+		if signs := reports != "" || cmd.Flag("results").Value.String() != ""; signs != cmd.Flags().Changed("key") {
+			return usageErrorf("--results and --reports each need --key, and nothing else does")
 		}
 		if shards != "" {
 			report, passed, err := auditShards(cmd, network, dir, reports, earlier, shards)
@@ -244,10 +272,11 @@ func tellLocksInDoubt(out io.Writer, locks []audit.LockInDoubt) {
 
 func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier, balances string) (_ *audit.Report, passed bool, _ error) {
 	a, err := audit.New(network, dir)
-	if err == nil && reports != "" {
-		var key edsig.Signer
-		key, err = auditorsKey(cmd)
-		err = cmp.Or(err, a.UseReports(reports, key))
+	if err == nil {
+		err = useOwnWork(cmd, a, reports)
+	}
+	if fromClosing, _ := cmd.Flags().GetBool("from-closing-state"); err == nil && fromClosing {
+		err = a.FromClosingState()
 	}
 	if err == nil && earlier != "" {
 		err = a.Extends(earlier)
@@ -273,6 +302,21 @@ func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earli
 	passed = err == nil && report.Passed
 	end(passed)
 	return report, passed, err
+}
+
+// useOwnWork gives an audit the auditor's earlier results, or its shards' reports.
+func useOwnWork(cmd *cobra.Command, a *audit.Audit, reports string) error {
+	if !cmd.Flags().Changed("key") {
+		return nil
+	}
+	key, err := auditorsKey(cmd)
+	switch {
+	case err != nil:
+		return err
+	case reports != "":
+		return a.UseReports(reports, key)
+	}
+	return a.UseResults(cmd.Flag("results").Value.String(), key)
 }
 
 func auditShards(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier, list string) (_ *audit.ShardsReport, passed bool, _ error) {

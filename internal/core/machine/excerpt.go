@@ -34,6 +34,12 @@ func PutPieces(records Records, blob protocol.Hash, beginning []byte) {
 	}
 }
 
+// HasPieces reports whether PutPieces has copied any of a blob.
+func HasPieces(records Records, blob protocol.Hash) bool {
+	_, ok := records.Get(pieceKey(blob, 0))
+	return ok
+}
+
 // ReadPieces is Read for what PutPieces has copied.
 func ReadPieces(records Records, e Excerpt) []byte {
 	data := make([]byte, 0, e.Size)

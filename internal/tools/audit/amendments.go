@@ -43,7 +43,7 @@ type amendedLog struct {
 func (a *Audit) compareAmendments(c *councilAudit, ledgers []*ledgerAudit) {
 	logs := []amendedLog{{replayedLog: c.replayedLog, amendments: marksOf(c.Network()), closed: c.Closed()}}
 	for _, s := range a.shards {
-		logs = append(logs, amendedLog{replayedLog: s.replayedLog, amendments: s.report.Amendments, closed: uint64(len(s.report.Cycles))})
+		logs = append(logs, amendedLog{replayedLog: s.replayedLog, amendments: s.report.Amendments, closed: s.report.closed()})
 	}
 	for _, l := range ledgers {
 		logs = append(logs, amendedLog{replayedLog: l.replayedLog, amendments: marksOf(l.Network()), closed: l.proposed})

@@ -9,6 +9,9 @@
 // That shows that the nodes followed the program. To show that the program kept
 // its promises, the audit also keeps books of its own, by plain addition.
 //
+// An export may have closing states, each of which the audit holds against its own state machines. It can leave a result at the last of
+// them, from which the next audit goes on as if it had begun at the genesis. Without one it can begin at a closing state, but keeps no books then.
+//
 // Nearly all the work is in the shards, and each is audited by itself, on this host or another. That yields a shard
 // report, with the terms of what each cycle saved. The audit of the council then streams through those reports.
 package audit
@@ -18,7 +21,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -30,7 +32,7 @@ import (
 
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
-	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -39,6 +41,11 @@ import (
 type Audit struct {
 	genesis *protocol.Network
 	dir     string
+	folder  daily.Folder
+	// results is nil unless the audit goes on from the last one's result, or leaves its own.
+	results *results
+	// unbooked says that this audit, or the first of those from which it goes on, began at closing states. It keeps no books of its own then.
+	unbooked bool
 	// replayedLogs has the council's, the shards', and then the ledgers'.
 	replayedLogs []*replayedLog
 	shards       []*shardPart
@@ -83,27 +90,17 @@ func New(genesis *protocol.Network, dir string) (*Audit, error) {
 }
 
 func newAudit(genesis *protocol.Network, dir string) (*Audit, error) {
-	if _, err := os.ReadDir(dir); err != nil {
+	folder, err := daily.List(dir)
+	if err != nil {
 		return nil, err
 	}
-	if err := disk.FinishReplacing(dir); err != nil {
-		return nil, err
-	}
-	return &Audit{genesis: genesis, dir: dir, key: edsig.NewKey(config.NewSeed()), cores: make(chan struct{}, runtime.GOMAXPROCS(0))}, nil
+	return &Audit{genesis: genesis, dir: dir, folder: folder, key: edsig.NewKey(config.NewSeed()), cores: make(chan struct{}, runtime.GOMAXPROCS(0))}, nil
 }
 
 func (a *Audit) addLog(name auditlog.Name) (*replayedLog, error) {
-	r := &replayedLog{audit: a, name: name, path: filepath.Join(a.dir, name.File()), stretchesAhead: max(2, cap(a.cores)/2)}
+	r := &replayedLog{audit: a, name: name, files: a.folder.Log(name), stretchesAhead: max(2, cap(a.cores)/2)}
 	a.replayedLogs = append(a.replayedLogs, r)
-	info, err := os.Stat(r.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return r, nil // That is a finding.
-	} else if err != nil {
-		return r, err
-	}
-	r.size = info.Size()
-	a.Size += r.size
-	return r, nil
+	return r, r.beginAtFirst()
 }
 
 func (a *Audit) addShard(shard int) error {
@@ -126,6 +123,9 @@ func (a *Audit) Run(ctx context.Context) (*Report, error) {
 		}
 	}()
 	report := &Report{Genesis: a.genesis.ID, Currency: a.genesis.Currency}
+	if err := a.checkUse(); err != nil {
+		return nil, err
+	}
 	// Damage is by far the likeliest fault, and can be found in a fraction of the time.
 	a.skim(ctx)
 	if a.first() == nil && ctx.Err() == nil {
@@ -141,6 +141,11 @@ func (a *Audit) Run(ctx context.Context) (*Report, error) {
 	if report.Passed {
 		report.Extends = a.extension
 		report.Salvaged = a.salvaged()
+		report.Start = a.start()
+		report.ClosingStates = a.closingStates()
+		if err := a.leaveResult(report); err != nil {
+			return nil, err
+		}
 	} else {
 		report.Figures = nil
 	}
@@ -190,13 +195,16 @@ func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
 		ledgers = append(ledgers, newLedger(r))
 	}
 	c := newCouncil(own[0])
+	if !a.begin(c, ledgers) {
+		return context.Cause(ctx)
+	}
 	a.loss.play(c, ledgers, func(g protocol.Group) {
 		if g.IsLedger() {
 			ledgers[g-protocol.TitleNet].run(ctx)
 		} else if err := a.completeReports(ctx, reports); err != nil {
 			a.fail(err)
 		} else {
-			c.run(ctx, c)
+			c.run(ctx, c.player())
 		}
 	})
 	if ctx.Err() != nil {
@@ -249,11 +257,11 @@ func (a *Audit) completeReports(ctx context.Context, dir string) (err error) {
 // compareShards holds each shard's cuts against those of the shard that goes furthest. The audit of the council
 // compares them with its own, but whoever kept an amendment from a shard can also end the council's audit log before it.
 func (a *Audit) compareShards() {
-	furthest := slices.MaxFunc(a.shards, func(x, y *shardPart) int { return cmp.Compare(len(x.report.Governed), len(y.report.Governed)) })
+	furthest := slices.MaxFunc(a.shards, func(x, y *shardPart) int { return cmp.Compare(x.report.closed(), y.report.closed()) })
 	for _, s := range a.shards {
 		for i, governed := range s.report.Governed {
-			if governed != furthest.report.Governed[i] {
-				s.note(&Finding{Cycle: uint64(i + 1), What: "by this cycle's cut it has other amendments or mandates than " + furthest.name.File()})
+			if cycle := s.report.Before + uint64(i) + 1; furthest.report.contradicts(cycle, governed) {
+				s.note(&Finding{Cycle: cycle, What: "by this cycle's cut it has other amendments or mandates than " + furthest.name.File()})
 				break
 			}
 		}
@@ -274,6 +282,23 @@ type gist struct {
 	root  protocol.Hash
 }
 
+// gists has what a group has said to another, but for so many of the first claims, which no later audit needs.
+type gists struct {
+	before uint64
+	list   []gist
+}
+
+func (g *gists) add(said gist) { g.list = append(g.list, said) }
+
+func (g *gists) count() uint64 { return g.before + uint64(len(g.list)) }
+
+// forget drops the first so many of all that were said, or as many of those as there are.
+func (g *gists) forget(count uint64) {
+	count = max(g.before, min(count, g.count()))
+	g.list = g.list[count-g.before:]
+	g.before = count
+}
+
 func gistOf(s protocol.Claim) gist { return gist{count: s.Count, root: s.Root} }
 
 // resultsOf has a count of zero, which no list has.
@@ -282,7 +307,7 @@ func resultsOf(receipt [][]byte) gist { return gist{root: protocol.ResultsOf(rec
 // compare holds what one group took against what the other's state machine said in the audit. The
 // audit logs of a running network cannot all end at one moment, so the ledgers' are cut last: they
 // must explain every receipt, but may hold later instructions.
-func compare(hearer, speaker *replayedLog, heard []hearing, said []gist, receipts bool) {
+func compare(hearer, speaker *replayedLog, heard []hearing, said gists, receipts bool) {
 	what := "instruction"
 	if receipts {
 		what = "receipt"
@@ -290,8 +315,9 @@ func compare(hearer, speaker *replayedLog, heard []hearing, said []gist, receipt
 	for _, h := range heard {
 		var wrong string
 		switch {
-		case h.number > 0 && h.number <= uint64(len(said)):
-			if h.gist != said[h.number-1] && h.results != said[h.number-1] {
+		case h.number > 0 && h.number <= said.before:
+		case h.number > 0 && h.number <= said.count():
+			if own := said.list[h.number-said.before-1]; h.gist != own && h.results != own {
 				wrong = fmt.Sprintf("a quorum signed %s %d, but it is not what follows from %s", what, h.number, speaker.name.File())
 			}
 		case receipts && speaker.finished && !speaker.audit.loss.is(speaker.name.Group):

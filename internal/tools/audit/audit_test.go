@@ -90,12 +90,14 @@ type export struct {
 	network *protocol.Network
 	// undivided leaves out the divided audit, for a test that runs thousands.
 	undivided bool
+	// world is the one whose audit logs these were.
+	world *story.World
 }
 
 func exportOf(t *testing.T, w *story.World) export {
 	network, err := protocol.NewNetwork(w.Net.Genesis) // It has yet to learn any roster.
 	must(t, err)
-	e := export{t: t, dir: t.TempDir(), network: network}
+	e := export{t: t, dir: t.TempDir(), network: network, world: w}
 	for name := range w.AuditLogs {
 		e.put(name, file(t, w, name))
 	}
@@ -107,6 +109,7 @@ func (e export) put(name auditlog.Name, data []byte) {
 }
 
 // audit runs the audit on one host, and again with each shard on a host of its own. Both must report the same.
+// So must the audits of a sound history that go on from one another's results.
 func (e export) audit() *audit.Report {
 	e.t.Helper()
 	var divided *audit.Report
@@ -125,6 +128,9 @@ func (e export) audit() *audit.Report {
 		divided.Figures.Elsewhere = nil
 	}
 	story.Want(e.t, "the report of the divided audit", divided, report)
+	if report.Passed && e.isAsTold() {
+		e.auditInSteps(report, 3)
+	}
 	return report
 }
 

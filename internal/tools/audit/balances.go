@@ -80,6 +80,10 @@ func (wanted listing) fill(ctx context.Context, f *Figures, c *councilAudit, led
 		behind, ahead = ahead, behind
 	}
 	if !wanted.atEnd {
+		if began := max(behind.days.start.Cycle, ahead.days.start.Cycle); wanted.cycle < began {
+			f.NoBalances = fmt.Sprintf("this audit began after cycle %d, so it has no balances of cycle %d: audit without the results", began, wanted.cycle)
+			return
+		}
 		if wanted.cycle >= behind.cycle {
 			f.NoBalances = fmt.Sprintf("the history ends with cycle %d, so it has no balances of cycle %d", behind.cycle-1, wanted.cycle)
 			return
@@ -128,9 +132,9 @@ func (l *ledgerAudit) locksInDoubt() (all []LockInDoubt) {
 }
 
 // obeyAll ends each lock whose certificate another group's history has.
-func (l *ledgerAudit) obeyAll(certified map[protocol.Hash]protocol.Verdict) error {
+func (l *ledgerAudit) obeyAll(certified verdictBook) error {
 	for digest := range l.locks {
-		if verdict, ok := certified[digest]; ok {
+		if verdict, ok := certified.of(digest); ok {
 			if err := l.obey(protocol.Certificate{Digest: digest, Verdict: verdict}); err != nil {
 				return err
 			}

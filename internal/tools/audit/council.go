@@ -21,7 +21,7 @@ type councilAudit struct {
 	*replayedLog
 	council.Inline
 
-	said      [len(protocol.Groups)][]gist
+	said      [len(protocol.Groups)]gists
 	heard     [len(protocol.Groups)][]hearing
 	lastHeard [len(protocol.Groups)]uint64 // the ticks at each ledger's last receipt
 
@@ -46,7 +46,7 @@ type councilAudit struct {
 	committed  []protocol.Hash            // the leaf of each commit, in order
 	attempts   map[protocol.Hash]*attempt // of the cycle that is being settled
 	staged     [len(protocol.Groups)]stagedParts
-	certified  map[protocol.Hash]protocol.Verdict
+	certified  verdictBook
 
 	commits, aborts, settled, rejected, legs uint64
 	bound                                    []BoundCycle
@@ -83,7 +83,7 @@ func newCouncil(r *replayedLog) *councilAudit {
 	r.cycle = 1
 	c := &councilAudit{
 		replayedLog: r, limits: newLimitBook(), outages: newOutageBook(r.audit.genesis), own: vetter{governance: governance.New(r.audit.genesis)},
-		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]protocol.Verdict{},
+		attempts: map[protocol.Hash]*attempt{}, certified: verdictBook{records: r.records},
 	}
 	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill, Chooser: &c.recorded, RecordedDraft: c.recordedDraft, Searches: c.maySearch}
 	if r.audit.draftsEveryBook {
@@ -96,7 +96,7 @@ func newCouncil(r *replayedLog) *councilAudit {
 func (c *councilAudit) fill(tally *council.Tally) {
 	readers := make([]*partReader, len(c.audit.shards))
 	for i, s := range c.audit.shards {
-		s.require(tally.Cycle() <= uint64(len(s.report.Cycles)), "this cycle's cut")
+		s.require(tally.Cycle() <= s.report.closed(), "this cycle's cut")
 		readers[i] = s.report.cycle(tally.Cycle())
 	}
 	c.cancelled = map[uint64]map[intake.Ref]bool{c.cycle: c.cancelled[c.cycle]}
@@ -143,7 +143,7 @@ func (c *councilAudit) supply(tally *council.Tally) {
 	cursors := make([]cursor, len(c.audit.shards))
 	tally.SupplyFrom(func(shard int, n council.Lack) (intake.Chunk, bool) {
 		s, at := c.audit.shards[shard], &cursors[shard]
-		if closed := uint64(len(s.report.Cycles)); at.cycle != n.Cycle {
+		if closed := s.report.closed(); at.cycle != n.Cycle {
 			s.require(n.Cycle <= closed || n.Cycle == closed+1 && s.report.Open > 0, "the last cycle's commit")
 			*at = cursor{partReader: s.report.cycle(n.Cycle), cycle: n.Cycle}
 		}
@@ -181,7 +181,7 @@ func (c *councilAudit) compareCuts(cuts []cut) error {
 	for _, cut := range cuts {
 		for ; cycle <= cut.closed; cycle++ {
 			for _, s := range c.audit.shards {
-				if governed := s.report.Governed; cycle <= uint64(len(governed)) && governed[cycle-1] != cut.governed {
+				if s.report.contradicts(cycle, cut.governed) {
 					return fmt.Errorf("by the cut of cycle %d, %s has other amendments or mandates than the council", cycle, s.name.File())
 				}
 			}
@@ -218,8 +218,8 @@ func (c *councilAudit) eachSaved(visit func(due) error) error {
 }
 
 func (c *councilAudit) play(b *loaded) error {
-	if b.Epoch != c.Epoch() {
-		return fmt.Errorf("the audit record is of epoch %d, though the council had ordered %d handovers", b.Epoch, c.Epoch())
+	if err := c.checkEpoch(b); err != nil {
+		return err
 	}
 	c.own.foresee(b)
 	if err := c.compareCuts(b.cuts); err != nil {
@@ -234,12 +234,7 @@ func (c *councilAudit) play(b *loaded) error {
 		if e.Claim.Kind != protocol.Receipt {
 			continue
 		}
-		ledger := e.Claim.Speaker()
-		c.lastHeard[ledger] = c.ticks()
-		heard := c.hear(e.Claim)
-		heard.results = resultsOf(e.Items)
-		c.heard[ledger] = append(c.heard[ledger], heard)
-		c.audit.loss.note(protocol.Council, machine.Bulletin{Claim: e.Claim, Items: e.Items})
+		ledger := c.hearReceipt(e)
 		report, _ := protocol.ParseReport(e.Items) // One that cannot be read locks nothing.
 		for _, result := range report.Results {
 			if a := c.attempts[result.Digest]; a != nil && result.Outcome == protocol.Locked {
@@ -257,9 +252,7 @@ func (c *councilAudit) play(b *loaded) error {
 	c.outages.take(b.entries, open, c.cycle, c.Network())
 	c.tries.block = [2]uint64{open - 1, c.Closed()}
 	for _, instruction := range instructions {
-		ledger := protocol.Group(instruction.Claim.Stream)
-		c.said[ledger] = append(c.said[ledger], gistOf(instruction.Claim))
-		c.audit.loss.note(protocol.Council, instruction)
+		ledger := c.say(instruction)
 		for _, item := range instruction.Items {
 			step, _ := wire.Parse(item, protocol.ReadStep)
 			switch step := step.(type) {
@@ -293,6 +286,32 @@ func (c *councilAudit) play(b *loaded) error {
 	return nil
 }
 
+func (c *councilAudit) checkEpoch(b *loaded) error {
+	if b.Epoch != c.Epoch() {
+		return fmt.Errorf("the audit record is of epoch %d, though the council had ordered %d handovers", b.Epoch, c.Epoch())
+	}
+	return nil
+}
+
+// hearReceipt notes one, and returns the ledger that has signed it.
+func (c *councilAudit) hearReceipt(e machine.Entry) protocol.Group {
+	ledger := e.Claim.Speaker()
+	c.lastHeard[ledger] = c.ticks()
+	heard := c.hear(e.Claim)
+	heard.results = resultsOf(e.Items)
+	c.heard[ledger] = append(c.heard[ledger], heard)
+	c.audit.loss.note(protocol.Council, machine.Bulletin{Claim: e.Claim, Items: e.Items})
+	return ledger
+}
+
+// say notes an instruction, and returns the ledger that it is for.
+func (c *councilAudit) say(instruction machine.Bulletin) protocol.Group {
+	ledger := protocol.Group(instruction.Claim.Stream)
+	c.said[ledger].add(gistOf(instruction.Claim))
+	c.audit.loss.note(protocol.Council, instruction)
+	return ledger
+}
+
 // checkAccumulator holds a handover against the commits that the audit has seen. Proofs rest on it for good.
 func (c *councilAudit) checkAccumulator(item []byte) error {
 	transition, _ := wire.Parse(item, protocol.ReadTransition) // The entry is genuine.
@@ -320,10 +339,10 @@ func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) error 
 }
 
 func (c *councilAudit) certify(certificate protocol.Certificate) error {
-	if _, again := c.certified[certificate.Digest]; again {
+	if _, again := c.certified.of(certificate.Digest); again {
 		return fmt.Errorf("digest %x has a second certificate", certificate.Digest)
 	}
-	c.certified[certificate.Digest] = certificate.Verdict
+	c.certified.note(certificate)
 	return nil
 }
 

@@ -31,7 +31,7 @@ type ShardResult struct {
 }
 
 func (c *conclusion) result(sum protocol.Hash) ShardResult {
-	return ShardResult{Shard: c.Shard, Hash: sum, Cycles: uint64(len(c.Cycles)), Saved: c.Saved, Finding: c.Finding}
+	return ShardResult{Shard: c.Shard, Hash: sum, Cycles: c.closed(), Saved: c.Saved, Finding: c.Finding}
 }
 
 // A ShardsReport is the outcome of the audit of some shards. Passing says nothing yet of the rest of the history.
@@ -76,6 +76,9 @@ func (a *Audit) RunShards(ctx context.Context, reports string, auditor edsig.Sig
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	a.fail = fail
+	if a.unbooked {
+		return nil, errDivided
+	}
 	if err := disk.MkdirAll(reports); err != nil {
 		return nil, err
 	}
@@ -138,15 +141,18 @@ func (s *shardPart) replay(ctx context.Context, path string) (_ ShardResult, err
 			return ShardResult{}, err
 		}
 		played := newShard(s.replayedLog, s.index, out)
-		s.run(ctx, played)
-		if s.finding == nil && ctx.Err() == nil {
-			c.Open = played.writeOpenCycle()
+		if p := played.player(); s.begin(p) {
+			s.run(ctx, p)
+			if s.finding == nil && ctx.Err() == nil {
+				c.Open = p.writeOpenCycle()
+			}
 		}
 		if err := s.records.remove(); err != nil {
 			return ShardResult{}, err
 		}
 		s.records = nil
 		c.Header = auditlog.Header(s.audit.genesis, s.signedHead)
+		c.Before = played.before
 		c.Cycles = played.cycles
 		c.Governed = played.governed
 		c.Amendments = marksOf(played.Network())
@@ -196,10 +202,10 @@ func (s *shardPart) takeReport(ctx context.Context) (err error) {
 		s.note(&Finding{What: err.Error()})
 		return nil
 	}
-	if _, err := os.Stat(s.path); err == nil {
+	if len(s.files.Parts) > 0 {
 		s.skim(ctx)
 		if s.finding == nil && s.signedHead.Claim != header.SignedHead.Claim {
-			return fmt.Errorf("%s is of another export than %s; audit that shard again", s.reportPath, s.path)
+			return fmt.Errorf("%s is of another export than %s; audit that shard again", s.reportPath, s.path())
 		}
 		return nil
 	}
@@ -212,7 +218,7 @@ func (s *shardPart) takeDamage(ctx context.Context) error {
 	s.skim(ctx)
 	s.checkSigners(ctx)
 	if s.finding == nil {
-		return fmt.Errorf("%s is of another copy than %s, which is whole; audit that shard again", s.reportPath, s.path)
+		return fmt.Errorf("%s is of another copy than %s, which is whole; audit that shard again", s.reportPath, s.path())
 	}
 	s.finding = nil
 	s.note(cmp.Or(s.report.Finding, &Finding{What: "its report has no signed head"}))

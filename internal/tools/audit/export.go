@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/base/progress"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
@@ -48,7 +50,10 @@ func Files(net *protocol.Network, parts []Part) (files []string) {
 // Only a whole history replaces files, because the parts of two exports do not make a sound one. And it replaces only
 // what it extends: otherwise those files may be the last record of what was final, and the error has a [NotExtendedError].
 func Export(ctx context.Context, c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer) error {
-	fill := func(staging string) error { return exportParts(ctx, c, staging, parts, timeout, out) }
+	if folder, err := daily.List(dir); err == nil && folder.Daily() {
+		return errDailyFolder(dir)
+	}
+	fill := func(staging string) error { return exportParts(ctx, c, staging, parts, nil, timeout, out) }
 	if files := Files(c.Network(), parts); len(files) < len(allNames(c.Network())) {
 		return disk.AddFiles(dir, files, fill)
 	}
@@ -65,10 +70,33 @@ func Export(ctx context.Context, c *client.Client, dir string, parts []Part, tim
 
 // ExportTrial saves the whole history of a network that was made for one run, in the place of any other.
 func ExportTrial(ctx context.Context, c *client.Client, dir, genesisFile string, timeout time.Duration, out io.Writer) error {
-	return disk.ReplaceFiles(dir, func(staging string) error { return exportParts(ctx, c, staging, AllParts(genesisFile), timeout, out) })
+	return disk.ReplaceFiles(dir, func(staging string) error {
+		return exportParts(ctx, c, staging, AllParts(genesisFile), nil, timeout, out)
+	})
 }
 
-func exportParts(ctx context.Context, c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer) error {
+func errDailyFolder(dir string) error {
+	return fmt.Errorf("%s is exported a day at a time: give --daily, or name another folder", dir)
+}
+
+// ExportNew adds to a folder what the parts have gained since its last export, all or none, as [client.Handle.ExportNew] does.
+// It returns the names of the files that it has written.
+func ExportNew(ctx context.Context, c *client.Client, to client.Addition, parts []Part, timeout time.Duration, out io.Writer) (files []string, _ error) {
+	err := disk.ReplaceFiles(to.To, func(staging string) error {
+		if err := exportParts(ctx, c, staging, parts, &to, timeout, out); err != nil {
+			return err
+		}
+		written, err := os.ReadDir(staging)
+		for _, file := range written {
+			files = append(files, file.Name())
+		}
+		return err
+	})
+	return files, err
+}
+
+// exportParts exports all of the parts, unless it is given an addition.
+func exportParts(ctx context.Context, c *client.Client, dir string, parts []Part, addition *client.Addition, timeout time.Duration, out io.Writer) error {
 	var expected, arrived atomic.Int64
 	defer progress.Show(out, "Exporting audit records", func() (int64, int64) { return arrived.Load(), expected.Load() })()
 	for _, part := range parts {
@@ -80,10 +108,16 @@ func exportParts(ctx context.Context, c *client.Client, dir string, parts []Part
 		if part.Group == protocol.Council {
 			name = protocol.OperatorName(part.Authority)
 		}
-		if err := c.As(name, key).Export(ctx, part.Group, client.Export{Dir: dir, Shards: part.Shards, Timeout: timeout, Progress: func(more, done int64) {
+		e := client.Export{Dir: dir, Shards: part.Shards, Timeout: timeout, Progress: func(more, done int64) {
 			expected.Add(more)
 			arrived.Add(done)
-		}}); err != nil {
+		}}
+		if addition != nil {
+			err = c.As(name, key).ExportNew(ctx, part.Group, e, *addition)
+		} else {
+			err = c.As(name, key).Export(ctx, part.Group, e)
+		}
+		if err != nil {
 			return fmt.Errorf("exporting from the %s nodes with %s: %w", part.Group, part.KeyFile, err)
 		}
 	}

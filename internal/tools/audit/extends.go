@@ -3,16 +3,14 @@ package audit
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"korvane.example/korvane/internal/storage/auditlog"
-	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/protocol"
 )
 
@@ -24,19 +22,14 @@ type earlierEnd struct {
 }
 
 // readEarlierEnd returns nil if the folder has no such audit log.
-func readEarlierEnd(net *protocol.Network, dir string, name auditlog.Name) (*earlierEnd, error) {
-	path := filepath.Join(dir, name.File())
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+func readEarlierEnd(net *protocol.Network, dir string, files daily.Log) (*earlierEnd, error) {
+	if len(files.Parts) == 0 {
 		return nil, nil
-	} else if err != nil {
-		return nil, err
 	}
-	defer file.Close()
 	// If the histories have forked, so may their handovers, and the earlier ones must not judge the later.
-	header, err := auditlog.NewReader(file, net.WithoutHandovers(), name)
+	header, err := files.Last(net.WithoutHandovers())
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, files.Name.File()), err)
 	}
 	return &earlierEnd{dir: dir, claim: header.SignedHead.Claim}, nil
 }
@@ -72,25 +65,23 @@ func (e *earlierEnd) check(net *protocol.Network, head auditlog.Head, end protoc
 }
 
 // Extends has the audit check also that each audit log which it reads begins with the whole of the one in an earlier export.
-// That may be only some parts, but it must have one of those. Call it after [Audit.UseReports].
+// That may be only some parts, but it must have one of those. Call it after the methods that say what to read.
 func (a *Audit) Extends(dir string) error {
-	if _, err := os.ReadDir(dir); err != nil {
-		return err
-	}
-	if err := disk.FinishReplacing(dir); err != nil {
+	folder, err := daily.List(dir)
+	if err != nil {
 		return err
 	}
 	a.extension = &Extension{Of: dir}
 	for _, r := range a.replayedLogs {
-		earlier, err := readEarlierEnd(a.genesis, dir, r.name)
+		earlier, err := readEarlierEnd(a.genesis, dir, folder.Log(r.name))
 		if err != nil {
 			return err
 		}
-		if _, err := os.Stat(r.path); earlier == nil || err != nil && a.hasReport(r) {
+		if earlier == nil || len(r.files.Parts) == 0 && a.hasReport(r) || earlier.claim.Number < r.after() {
 			a.extension.NotCompared = append(a.extension.NotCompared, r.name.File())
 			continue
 		}
-		r.earlier = earlier
+		r.earlier = append(r.earlier, earlier)
 		a.extension.Compared = append(a.extension.Compared, r.name.File())
 	}
 	if len(a.extension.Compared) == 0 {
@@ -107,7 +98,7 @@ func (a *Audit) hasReport(r *replayedLog) bool {
 type Extension struct {
 	Of       string   `json:"of"`
 	Compared []string `json:"compared"`
-	// NotCompared lists those that the earlier export lacks, and those that were audited on another host.
+	// NotCompared lists those that the earlier export lacks or ends before the audit begins, and those that were audited on another host.
 	NotCompared []string `json:"not_compared,omitempty"`
 }
 
@@ -124,9 +115,13 @@ func (e *Extension) String() string {
 
 // earlierEnds reads the ends of whatever audit logs a folder has.
 func earlierEnds(net *protocol.Network, dir string) (map[auditlog.Name]*earlierEnd, error) {
+	folder, err := daily.List(dir)
+	if err != nil {
+		return nil, err
+	}
 	ends := map[auditlog.Name]*earlierEnd{}
 	for _, name := range allNames(net) {
-		end, err := readEarlierEnd(net, dir, name)
+		end, err := readEarlierEnd(net, dir, folder.Log(name))
 		if err != nil {
 			return nil, fmt.Errorf("%w. Only a history that the new one extends is replaced, so name another folder", err)
 		}
@@ -168,16 +163,21 @@ func (e *earlierEnd) findIn(ctx context.Context, net *protocol.Network, path str
 	defer file.Close()
 	blocks, err := auditlog.NewReader(file, net, name)
 	for err == nil && blocks.AuditRecords() < e.claim.Number {
-		err = cmp.Or(ctx.Err(), e.skim(net, blocks))
+		err = cmp.Or(ctx.Err(), skim(net, blocks, e))
 	}
 	return err
 }
 
-// skim is [auditlog.Reader.Skim] with the check. It gives io.EOF at the end.
-func (e *earlierEnd) skim(net *protocol.Network, blocks *auditlog.Reader) error {
-	end := blocks.SignedHead.Claim
-	if err := e.check(net, auditlog.Head{}, end); err != nil {
+// skim is [auditlog.Reader.Skim] with the check of some earlier ends. It gives io.EOF at the end.
+func skim(net *protocol.Network, blocks *auditlog.Reader, earlier ...*earlierEnd) error {
+	check := func(head auditlog.Head, _ []byte) (err error) {
+		for _, e := range earlier {
+			err = cmp.Or(err, e.check(net, head, blocks.SignedHead.Claim))
+		}
 		return err
 	}
-	return blocks.Skim(func(head auditlog.Head, _ []byte) error { return e.check(net, head, end) })
+	if err := check(blocks.Head(), nil); err != nil {
+		return err
+	}
+	return blocks.Skim(check)
 }

@@ -21,7 +21,7 @@ const keyPlaced = 'P'
 type ledgerAudit struct {
 	*replayedLog
 	*ledger.Ledger
-	said  []gist
+	said  gists
 	heard []hearing
 
 	balances map[protocol.Account]int64
@@ -46,7 +46,7 @@ type ledgerAudit struct {
 	// strays has the certificates on digests that the ledger had neither locked nor been offered as proposals.
 	strays []verdict
 	// certified has the verdict of every certificate that the ledger took, whatever its digest is of.
-	certified map[protocol.Hash]protocol.Verdict
+	certified verdictBook
 	// waiting has the ledger transactions that the ledger did not decide when it took them, oldest first.
 	waiting []protocol.Transaction
 
@@ -82,14 +82,14 @@ func newLedger(r *replayedLog) *ledgerAudit {
 	return &ledgerAudit{
 		replayedLog: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
-		reserved: map[protocol.Account]int64{}, offered: map[protocol.Hash]bool{}, certified: map[protocol.Hash]protocol.Verdict{},
+		reserved: map[protocol.Account]int64{}, offered: map[protocol.Hash]bool{}, certified: verdictBook{records: r.records},
 		lost: map[protocol.PaymentTag]bool{}, owed: map[protocol.Account]int64{}, early: map[protocol.Account]int64{},
 	}
 }
 
 func (l *ledgerAudit) run(ctx context.Context) {
-	l.replayedLog.run(ctx, l)
-	if l.finding == nil {
+	l.replayedLog.run(ctx, l.player())
+	if l.finding == nil && !l.audit.unbooked {
 		l.fail(l.balance())
 	}
 }
@@ -152,7 +152,7 @@ func (l *ledgerAudit) checkObeyed() error {
 	if commits := l.cycle - 1; l.Settled() != commits {
 		return fmt.Errorf("the ledger's count of settled cycles is %d, and of commit certificates %d", l.Settled(), commits)
 	}
-	_, decided := l.certified[l.Pending()]
+	_, decided := l.certified.of(l.Pending())
 	if pending := l.Pending() != (protocol.Hash{}); pending && decided || !pending && l.Held() != 0 {
 		return errors.New("a proposal keeps its lock after its certificate")
 	}
@@ -262,7 +262,7 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte) error
 			if locked && !signed(net, q) {
 				return fmt.Errorf("five authorities asked for the reservation %q, which %q did not sign", q.ID, q.Member)
 			}
-			if _, ended := l.certified[digest]; locked && ended && l.repeated == nil {
+			if _, ended := l.certified.of(digest); locked && ended && l.repeated == nil {
 				l.repeated = fmt.Errorf("the reservation %q is locked after its certificate", q.ID)
 			}
 			offer(digest, lock{legs: []protocol.Leg{
@@ -297,7 +297,7 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte) error
 	}
 	for _, b := range slices.Concat(report.Changed, report.Unchanged) {
 		if want := l.balances[b.Account] - l.reserved[b.Account]; b.Amount != want && l.misreported == nil {
-			l.misreported = fmt.Errorf("receipt %d gives %d for %s, which had %d", len(l.said), b.Amount, describeAccount(net, b.Account), want)
+			l.misreported = fmt.Errorf("receipt %d gives %d for %s, which had %d", l.said.count(), b.Amount, describeAccount(net, b.Account), want)
 		}
 	}
 	placeWaiting()
@@ -319,10 +319,10 @@ func (l *ledgerAudit) reserve(what lock, sign int64) {
 }
 
 func (l *ledgerAudit) obey(c protocol.Certificate) error {
-	if _, again := l.certified[c.Digest]; again {
+	if _, again := l.certified.of(c.Digest); again {
 		return fmt.Errorf("digest %x has a second certificate", c.Digest)
 	}
-	l.certified[c.Digest] = c.Verdict
+	l.certified.note(c)
 	held, locked := l.locks[c.Digest]
 	delete(l.locks, c.Digest)
 	l.reserve(held, -1)
@@ -353,7 +353,7 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 func (l *ledgerAudit) compareVerdicts(other *ledgerAudit) {
 	for i, v := range l.verdicts {
 		var wrong string
-		theirs, certified := other.certified[v.Digest]
+		theirs, certified := other.certified.of(v.Digest)
 		switch locked, offered := other.offered[v.Digest]; {
 		case certified && theirs != v.Verdict, i < len(other.verdicts) && v.Certificate != other.verdicts[i].Certificate:
 			wrong = "the two ledgers are given different certificates"
@@ -368,7 +368,7 @@ func (l *ledgerAudit) compareVerdicts(other *ledgerAudit) {
 	for _, v := range l.strays {
 		// The other ledger's own comparison names one that is on a proposal.
 		_, onProposal := other.offered[v.Digest]
-		if theirs, certified := other.certified[v.Digest]; certified && !onProposal && theirs != v.Verdict {
+		if theirs, certified := other.certified.of(v.Digest); certified && !onProposal && theirs != v.Verdict {
 			l.note(&Finding{AuditRecord: v.auditRecord, Cycle: v.cycle, What: "the two ledgers are given different certificates"})
 			return
 		}

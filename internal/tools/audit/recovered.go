@@ -118,10 +118,10 @@ func (l *ledgerAudit) say(instruction machine.Entry, receipt machine.Bulletin) {
 	l.audit.loss.note(l.name.Group, machine.Bulletin{Claim: instruction.Claim, Items: instruction.Items})
 	l.audit.loss.note(l.name.Group, receipt)
 	if receipt.Claim.Number > l.Replayed() {
-		l.said = append(l.said, gistOf(receipt.Claim))
+		l.said.add(gistOf(receipt.Claim))
 		return
 	}
-	l.said = append(l.said, resultsOf(receipt.Items))
+	l.said.add(resultsOf(receipt.Items))
 	for ; len(l.funding) > 0 && l.funding[0].Instruction == receipt.Claim.Number; l.funding = l.funding[1:] {
 		f := l.funding[0]
 		if f.Amount < 0 {

@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
+	"path/filepath"
 	"slices"
 
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/protocol"
 )
 
@@ -23,25 +24,28 @@ const (
 
 // A replayedLog is one audit log under audit.
 type replayedLog struct {
-	// earlier, unless it is nil, is what the audit log must extend.
-	earlier    *earlierEnd
+	// earlier has the ends that the audit log must extend.
+	earlier    []*earlierEnd
 	signedHead protocol.Attestation
 	salvage    *auditlog.Salvage
 	audit      *Audit
 	name       auditlog.Name
-	path       string
+	files      daily.Log
 	size       int64
 	records    *scratch
 	// stretchesAhead is how many stretches may have their signatures checked before the state machine needs them.
 	stretchesAhead int
 	// vetter is nil unless it is a shard's. The other state machines verify members' signatures themselves.
 	vetter *vetter
+	days   days
 
 	auditRecord, cycle uint64 // how far the audit has come
 	finished           bool   // whether the state machine has been given all of it
 	attestations       uint64
 	finding            *Finding
 }
+
+func (r *replayedLog) path() string { return filepath.Join(r.audit.dir, r.name.File()) }
 
 // note keeps the earliest finding.
 func (r *replayedLog) note(f *Finding) {
@@ -60,8 +64,11 @@ func (r *replayedLog) fail(err error) {
 	}
 }
 
-// blame notes an error as a finding. One that says that only a later release can judge the history ends the audit instead.
+// blame notes an error as a finding. One that is the host's, or says that only a later release can judge the history, ends the audit instead.
 func (r *replayedLog) blame(f Finding, err error) {
+	if _, host := errors.AsType[*fs.PathError](err); host {
+		r.audit.fail(err)
+	}
 	if errors.Is(err, protocol.ErrUnknownVersion) {
 		r.audit.fail(fmt.Errorf("%s: %w", r.name.File(), err))
 	}
@@ -82,22 +89,15 @@ func (r *replayedLog) read(ctx context.Context, more func(*auditlog.Block) bool)
 
 // walk opens the file, and calls step until that returns io.EOF. It returns the audit record that it has reached.
 func (r *replayedLog) walk(ctx context.Context, step func(*auditlog.Reader) error) (auditRecord uint64, err error) {
-	file, err := os.Open(r.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, errors.New("the file is missing")
-	} else if err != nil {
-		r.audit.fail(err)
-		return 0, err
-	}
-	defer file.Close()
-	blocks, err := auditlog.NewReader(hostFile{file: file, fail: r.audit.fail}, r.audit.genesis, r.name)
+	blocks, err := r.files.Open(r.audit.genesis, r.days.start.Head)
 	if err != nil {
 		return 0, err
 	}
+	defer blocks.Close()
 	r.signedHead = blocks.SignedHead
 	r.salvage = blocks.Salvage
 	for ctx.Err() == nil {
-		if err := step(blocks); err == io.EOF {
+		if err := step(blocks.Reader); err == io.EOF {
 			return 0, nil
 		} else if err != nil {
 			return min(blocks.AuditRecords()+1, blocks.SignedHead.Claim.Number), err
@@ -106,29 +106,22 @@ func (r *replayedLog) walk(ctx context.Context, step func(*auditlog.Reader) erro
 	return 0, ctx.Err()
 }
 
-// A hostFile ends the whole audit if it cannot be read, which is no fault of the history.
-type hostFile struct {
-	file *os.File
-	fail func(error)
-}
-
-func (f hostFile) Read(into []byte) (int, error) {
-	n, err := f.file.Read(into)
-	if err != nil && err != io.EOF {
-		f.fail(err)
-	}
-	return n, err
-}
-
 func (r *replayedLog) skim(ctx context.Context) {
-	if auditRecord, err := r.walk(ctx, func(blocks *auditlog.Reader) error { return r.earlier.skim(r.audit.genesis, blocks) }); err != nil {
+	if err := r.readStart(); err != nil {
+		r.blame(Finding{}, err)
+	} else if auditRecord, err := r.walk(ctx, func(blocks *auditlog.Reader) error { return skim(r.audit.genesis, blocks, r.earlier...) }); err != nil {
 		r.blame(Finding{AuditRecord: auditRecord}, err)
+	} else if err := r.skimClosings(ctx); err != nil {
+		r.blame(Finding{}, err)
 	}
 }
 
 // checkSigners refuses a signed head that retired keys could have signed, unless the running group has it. It must follow the skim of
 // every audit log, so that it goes by the latest roster that the genesis or any part of the export has.
 func (r *replayedLog) checkSigners(ctx context.Context) {
+	if r.finding == nil {
+		r.checkStartSigners()
+	}
 	if r.finding != nil || r.audit.loss.is(r.name.Group) {
 		return
 	}
@@ -161,6 +154,15 @@ func (r *replayedLog) confirm(ctx context.Context, doubt error) error {
 // A player is a state machine under audit, with the books that are kept beside it.
 type player interface {
 	machine.Reader
+	machine.Dated
+	Network() *protocol.Network
+	Snapshot() []byte
+	Restore(snapshot []byte) error
+	// books returns a pointer to the struct that has them, and keptBooks to one that has what a result is to keep of them.
+	books() any
+	keptBooks() any
+	// takeUp is called once the state machine and any books are as at the closing state at which the audit begins.
+	takeUp() error
 	// play applies a block, and checks what comes of it.
 	play(b *loaded) error
 }
@@ -175,6 +177,7 @@ type loaded struct {
 	// A vetter sets these.
 	configVersion *protocol.Network
 	cuts          []cut
+	mandates      protocol.Hash           // the vetter's, after the block
 	batches       [][]protocol.Obligation // by entry
 }
 
@@ -193,7 +196,7 @@ func (r *replayedLog) run(ctx context.Context, p player) {
 		defer close(ahead)
 		unread = r.readAhead(ctx, p, ahead)
 	}()
-	err := r.playAll(p, ahead)
+	err := guarded(func() error { return r.playAll(p, ahead) })
 	stop()
 	for range ahead {
 	}
@@ -253,18 +256,7 @@ func (r *replayedLog) load(p player, blocks []*loaded) {
 	}
 }
 
-func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
-	// A state machine crashes on what no honest quorum signs. Here that is a finding.
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case blocked:
-			err = cause.error
-		default:
-			err = fmt.Errorf("no state machine can take this: %v", cause)
-		}
-	}()
-	defer machine.CatchUnknown(&err)
+func (r *replayedLog) playAll(p player, ahead <-chan *stretch) error {
 	for s := range ahead {
 		<-s.ready
 		for _, b := range s.blocks {
@@ -275,10 +267,14 @@ func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
 			if err := machine.Unwanted(p, b.entries); err != nil {
 				return fmt.Errorf("the history holds junk: %w", err)
 			}
+			if err := r.days.admit(b.Block); err != nil {
+				return err
+			}
 			if err := p.play(b); err != nil {
 				return err
 			}
-			if !b.HoldsOnly(b.checked.Effective()) {
+			effective, blobs := b.checked.Effective()
+			if !b.HoldsOnly(effective, blobs) {
 				return errors.New("the history holds junk: an entry, a row or a blob that had no effect")
 			}
 			if !bytes.Equal(b.Choice, machine.ChoiceOf(p)) {
@@ -288,6 +284,9 @@ func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
 				if len(e.Shares) > 0 {
 					r.attestations++
 				}
+			}
+			if err := r.afterBlock(p, b, effective, blobs); err != nil {
+				return err
 			}
 		}
 		r.audit.Done.Add(int64(s.bytes))

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -19,9 +20,14 @@ type Report struct {
 	Figures  *Figures          `json:"figures,omitempty"`
 	Extends  *Extension        `json:"extends,omitempty"`
 	Salvaged []Salvaged        `json:"salvaged,omitempty"`
+	// Start is nil if the audit began at the genesis, and ClosingStates if the export has none.
+	Start         *Start         `json:"start,omitempty"`
+	ClosingStates *ClosingStates `json:"closing_states,omitempty"`
+	// Result is the file from which the next audit can go on, if this one has left any.
+	Result string `json:"result,omitempty"`
 }
 
-// Figures say what a sound history holds.
+// Figures say what a sound history holds. An audit that keeps no books of its own counts no obligations, legs, transactions or cash.
 type Figures struct {
 	// Cycles counts those that are followed from their obligations to both ledgers' books.
 	Cycles uint64 `json:"cycles"`
@@ -108,7 +114,7 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f.Open = f.Saved - f.Settled - f.Rejected
 	for _, l := range ledgers {
 		f.Cycles = min(f.Cycles, l.cycle-1)
-		f.Beyond += uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
+		f.Beyond += l.said.count() - min(l.said.count(), c.said[l.name.Group].count())
 		f.Funded = append(f.Funded, l.funded...)
 		f.Unrepaid = append(f.Unrepaid, l.unrepaid()...)
 		f.Transactions += l.transactions
@@ -131,8 +137,21 @@ func (r *Report) String() string {
 	}
 	var text strings.Builder
 	f, w := r.Figures, tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "PASSED: the history is sound, from the genesis to the end of cycle %d.\n%s\n", f.Cycles, r.Extends)
-	fmt.Fprintf(w, "Genesis\t%x\nLast commit\t%x\n", r.Genesis[:], f.LastCommit[:])
+	fmt.Fprintf(w, "%s%s\nGenesis\t%x\n", r.Start.verdict(f.Cycles), r.Extends, r.Genesis[:])
+	if r.Start == nil || r.Start.Unchecked == nil {
+		r.writeFigures(w)
+	}
+	for _, recovered := range f.Recoveries {
+		fmt.Fprintf(w, "Recovery\t%s\n", recovered.Summary)
+	}
+	r.writeSources(w)
+	w.Flush()
+	return text.String()
+}
+
+func (r *Report) writeFigures(w io.Writer) {
+	f := r.Figures
+	fmt.Fprintf(w, "Last commit\t%x\n", f.LastCommit[:])
 	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
 	for _, cycle := range f.FellBack {
@@ -153,9 +172,11 @@ func (r *Report) String() string {
 	if f.Beyond > 0 {
 		fmt.Fprintf(w, "Not recomputed\t%d instructions that the ledgers took after the council's audit log ends\n", f.Beyond)
 	}
-	for _, recovered := range f.Recoveries {
-		fmt.Fprintf(w, "Recovery\t%s\n", recovered.Summary)
-	}
+}
+
+// writeSources tells what the recoveries have left, and what the audit has read and written.
+func (r *Report) writeSources(w io.Writer) {
+	f := r.Figures
 	for _, deposit := range f.Funded {
 		fmt.Fprintf(w, "Recovery\t%s\n", deposit)
 	}
@@ -172,6 +193,10 @@ func (r *Report) String() string {
 	for _, s := range f.Elsewhere {
 		fmt.Fprintf(w, "Shard %d\ttaken from the report %x\n", s.Shard, s.Hash[:])
 	}
-	w.Flush()
-	return text.String()
+	if c := r.ClosingStates; c != nil {
+		fmt.Fprintf(w, "Closing states\t%d checked; every state machine has one by cycle %d\n", c.Checked, c.LastCycle)
+	}
+	if r.Result != "" {
+		fmt.Fprintf(w, "Result\t%s\n", r.Result)
+	}
 }

@@ -5,8 +5,10 @@ import (
 	"os"
 	"sync"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/protocol"
 )
 
 // scratchBytes is how much of a state machine's records may gather in memory before it goes to disk.
@@ -19,6 +21,48 @@ type scratch struct {
 	failed  func(error)
 	size    int
 	writing sync.WaitGroup
+
+	// opening is nil unless the audit began at a closing state, and past unless it goes on from a result.
+	opening *opening
+	past    *pastRecords
+	// added is nil unless a closing state lies ahead, and fresh unless a result is to be left there.
+	added *recordSum
+	fresh *archive.Archive
+}
+
+// isOwn reports whether a key is that of one of the audit's own records. The state machines use no capital letters.
+func isOwn(key []byte) bool { return len(key) > 0 && 'A' <= key[0] && key[0] <= 'Z' }
+
+// Get implements machine.Records.
+func (s *scratch) Get(key []byte) ([]byte, bool) {
+	value, ok := s.Archive.Get(key)
+	switch {
+	case ok:
+	case isOwn(key) && s.past != nil:
+		value, ok = s.past.get(key, s.must)
+	case !isOwn(key) && s.opening != nil:
+		value, ok = s.opening.Get(key)
+	}
+	return value, ok
+}
+
+// MayHave implements machine.Records.
+func (s *scratch) MayHave(keys []byte, keySize int) []bool {
+	maybe := s.Archive.MayHave(keys, keySize)
+	if s.opening != nil {
+		for i, earlier := range s.opening.MayHave(keys, keySize) {
+			maybe[i] = maybe[i] || earlier
+		}
+	}
+	return maybe
+}
+
+// must ends the whole audit if an earlier record could not be read, for which the state machine cannot wait.
+func (s *scratch) must(err error) {
+	if err != nil {
+		s.failed(err)
+		panic(blocked{error: errBlocked})
+	}
 }
 
 func newScratch(failed func(error)) (*scratch, error) {
@@ -35,6 +79,17 @@ func newScratch(failed func(error)) (*scratch, error) {
 
 // Put implements machine.Records.
 func (s *scratch) Put(key, value []byte) {
+	switch own := isOwn(key); {
+	case own && s.fresh != nil:
+		s.fresh.Put(datedKey(key), value)
+	case !own && s.added != nil:
+		s.added.put(key, value)
+	}
+	s.store(key, value)
+}
+
+// store is Put for a record that no closing state and no result is to gain.
+func (s *scratch) store(key, value []byte) {
 	s.Archive.Put(key, value)
 	s.size += len(key) + len(value)
 	if s.size < scratchBytes {
@@ -51,17 +106,55 @@ func (s *scratch) Put(key, value []byte) {
 }
 
 // Keep implements machine.Records. The export has the blobs.
-func (*scratch) Keep([32]byte) {}
+func (s *scratch) Keep(blob [32]byte) {
+	if s.added != nil {
+		s.added.keep(blob)
+	}
+}
 
 // KeepReadable implements machine.Records.
 func (s *scratch) KeepReadable(blob [32]byte, beginning []byte) {
-	machine.PutPieces(s, blob, beginning)
+	s.Keep(blob)
+	machine.PutPieces(pieces{scratch: s}, blob, beginning)
 }
 
-// Read implements machine.Records.
-func (s *scratch) Read(e machine.Excerpt) []byte { return machine.ReadPieces(s, e) }
+// pieces are the copies of blobs, which a node has no need of.
+type pieces struct{ *scratch }
 
-func (s *scratch) remove() error {
+func (p pieces) Put(key, value []byte)         { p.store(key, value) }
+func (p pieces) Get(key []byte) ([]byte, bool) { return p.Archive.Get(key) }
+
+// Read implements machine.Records.
+func (s *scratch) Read(e machine.Excerpt) []byte {
+	if s.opening == nil || machine.HasPieces(pieces{scratch: s}, e.Blob) {
+		return machine.ReadPieces(pieces{scratch: s}, e)
+	}
+	blob, err := s.opening.blob(e.Blob)
+	s.must(err)
+	return blob[e.Offset : e.Offset+e.Size]
+}
+
+func (s *scratch) remove() (err error) {
 	s.writing.Wait()
-	return errors.Join(s.Close(), os.RemoveAll(s.dir))
+	if s.opening != nil {
+		err = s.opening.Close()
+	}
+	if s.fresh != nil {
+		err = errors.Join(err, s.fresh.Close())
+	}
+	return errors.Join(err, s.past.close(), s.Close(), os.RemoveAll(s.dir))
+}
+
+// keyCertified begins the audit's own record of the verdict on a digest.
+const keyCertified = 'C'
+
+// A verdictBook has the verdict of every certificate in an audit log.
+type verdictBook struct{ records *scratch }
+
+func (b verdictBook) of(digest protocol.Hash) (protocol.Verdict, bool) {
+	return machine.Lookup(b.records, append([]byte{keyCertified}, digest[:]...), func(r *wire.Reader) protocol.Verdict { return protocol.Verdict(r.Byte()) })
+}
+
+func (b verdictBook) note(c protocol.Certificate) {
+	b.records.Put(append([]byte{keyCertified}, c.Digest[:]...), []byte{byte(c.Verdict)})
 }

@@ -35,10 +35,13 @@ type shardAudit struct {
 	*intake.Shard
 	index uint16
 	out   *shardReportWriter
-	// cycles has the offset in the report of each closed cycle.
+	// before counts the closed cycles that the report leaves out, and cycles has the offset there of each later one.
+	before uint64
 	cycles []int64
 	// governed has the hash of the amendments and mandates at each of their cuts.
 	governed []protocol.Key
+	// unsettled is set only in a result. It has the parts of the report to which the offsets then refer.
+	unsettled []byte
 
 	mandates mandateBook
 	// givenIn has the configuration version in which each of those was given.

@@ -40,7 +40,9 @@ type conclusion struct {
 	// Header is that of the audit log, with its signed head and the handovers before it. A damaged audit log has none.
 	Header  []byte   `json:"header"`
 	Finding *Finding `json:"finding"`
-	// Cycles has the offset of each closed cycle's first part.
+	// Before counts the closed cycles that the report leaves out, since the audit of the council begins after them.
+	Before uint64 `json:"before,omitzero"`
+	// Cycles has the offset of each later closed cycle's first part.
 	Cycles []int64 `json:"cycles"`
 	// Open is that of the open cycle, or zero if there is a finding.
 	Open int64 `json:"open"`
@@ -52,6 +54,13 @@ type conclusion struct {
 	Saved        uint64 `json:"saved"`
 	Signatures   uint64 `json:"signatures"`
 	Attestations uint64 `json:"attestations"`
+}
+
+func (c *conclusion) closed() uint64 { return c.Before + uint64(len(c.Cycles)) }
+
+// contradicts reports whether the shard is known to have had other amendments or mandates by a cycle's cut.
+func (c *conclusion) contradicts(cycle uint64, governed protocol.Key) bool {
+	return cycle > c.Before && cycle-c.Before <= uint64(len(c.Governed)) && c.Governed[cycle-c.Before-1] != governed
 }
 
 // A shardReportWriter remembers its first error, for finish to return.
@@ -184,10 +193,10 @@ type partReader struct {
 
 // cycle returns a reader at the first chunk of a cycle that the report has.
 func (r *shardReport) cycle(cycle uint64) *partReader {
-	if cycle > uint64(len(r.Cycles)) {
+	if cycle > r.closed() {
 		return &partReader{report: r, offset: r.Open}
 	}
-	return &partReader{report: r, offset: r.Cycles[cycle-1]}
+	return &partReader{report: r, offset: r.Cycles[cycle-r.Before-1]}
 }
 
 func (p *partReader) next() ([]byte, error) {

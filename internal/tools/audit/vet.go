@@ -40,6 +40,7 @@ func (v *vetter) foresee(b *loaded) {
 			b.cuts = append(b.cuts, cut{closed: v.governance.Closed(), governed: governed})
 		}
 	}
+	b.mandates = v.mandates
 }
 
 // vet checks the batches of many blocks together, which is cheaper by the row. Several calls may run at once.

@@ -53,6 +53,7 @@ type World struct {
 	inline   *council.Inline
 
 	draftsEveryBook bool
+	diaries         map[auditlog.Name]*diary
 }
 
 // New returns a world at genesis, under the rules of production as changed by the edits.
@@ -93,10 +94,11 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, said *[]Out, build func(machine.Records) M) M {
 	records := machine.Memory{}
 	g := name.Group
-	lead := build(records)
+	diary := w.newDiary(name)
+	lead := build(diary.of(records))
 	spare := machine.Memory{}
 	w.Records[lead] = records
-	w.AuditLogs[name] = auditlog.New(name.StateMachine, machine.Memory{})
+	w.AuditLogs[name] = auditlog.New(name.StateMachine, diary.of(machine.Memory{}))
 	var audited []byte // the snapshot after the last block in the audit log, while later blocks are not in it
 	w.roles[g] = append(w.roles[g], func(height uint64, block [][]byte) {
 		w.t.Helper()
@@ -131,6 +133,7 @@ func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, 
 		if again, finishedAgain := effort(understudy); again != total-effortBefore || finishedAgain != finished {
 			w.t.Fatalf("%T would take its checkpoints at other heights if it restarted before block %d", lead, height)
 		}
+		diary.note(lead, height, w.AuditLogs[name])
 		*said = append(*said, out...)
 	})
 	return lead
