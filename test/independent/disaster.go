@@ -402,7 +402,7 @@ func (d *rescue) check(ctx context.Context) error {
 	if err := audit.Export(ctx, d.client, afterwards, audit.AllParts(d.cluster.GenesisPath()), time.Minute, nil); err != nil {
 		return err
 	}
-	code, report, err := auditFolder(ctx, d.client.Network().Original(), afterwards)
+	code, report, err := d.auditFolder(ctx, d.client.Network().Original(), afterwards)
 	if err == nil && code != "0" {
 		err = fmt.Errorf("the audit finds %s", report)
 	}

@@ -5,16 +5,21 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
+	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
 
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 	liar "korvane.example/korvane/test/byzantine/adversary"
 	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/simulation"
@@ -142,9 +147,9 @@ func (r *run) withoutCommand(kind, history string) entry {
 	if err == nil && kind == noteExport {
 		sdk := r.newSDK(network)
 		defer sdk.Close()
-		err = audit.Export(r.ctx, sdk, history, audit.AllParts(r.cluster.GenesisPath()), time.Minute, nil)
+		_, err = audit.ExportNew(r.ctx, sdk, client.Addition{To: history}, audit.AllParts(r.cluster.GenesisPath()), time.Minute, nil)
 	} else if err == nil {
-		note.Code, note.Text, err = auditFolder(r.ctx, network, history)
+		note.Code, note.Text, err = r.auditFolder(r.ctx, network, history)
 	}
 	if err != nil {
 		note.Code, note.Text = "1", err.Error()
@@ -152,12 +157,30 @@ func (r *run) withoutCommand(kind, history string) entry {
 	return note
 }
 
-func auditFolder(ctx context.Context, network *protocol.Network, history string) (code, text string, _ error) {
-	a, err := audit.New(network, history)
-	if err != nil {
-		return "", "", err
+// auditFolder audits from the genesis. If that passes any closing state, an audit that goes on from its result must find the same.
+func (r *run) auditFolder(ctx context.Context, network *protocol.Network, history string) (code, text string, _ error) {
+	results, key := history+"-results", edsig.NewKey([32]byte{1})
+	defer os.RemoveAll(results)
+	once := func() (*audit.Report, error) {
+		a, err := audit.New(network, history)
+		if err == nil {
+			err = a.UseResults(results, key)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if r.drafts {
+			a.DraftEveryBook()
+		}
+		return a.Run(ctx)
 	}
-	report, err := a.Run(ctx)
+	report, err := once()
+	if err == nil && report.ClosingStates != nil {
+		var again *audit.Report
+		if again, err = once(); err == nil && !reflect.DeepEqual(again.Figures, report.Figures) {
+			err = fmt.Errorf("an audit from the genesis says %v, and one from its result %v", report, again)
+		}
+	}
 	if err != nil {
 		return "", "", err
 	}

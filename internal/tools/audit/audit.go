@@ -89,6 +89,9 @@ func New(genesis *protocol.Network, dir string) (*Audit, error) {
 	return a, err
 }
 
+// DraftEveryBook is for the history of a test's council that did.
+func (a *Audit) DraftEveryBook() { a.draftsEveryBook = true }
+
 func newAudit(genesis *protocol.Network, dir string) (*Audit, error) {
 	folder, err := daily.List(dir)
 	if err != nil {

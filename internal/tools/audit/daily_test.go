@@ -65,6 +65,9 @@ func (e export) run(prepare ...func(*audit.Audit) error) (*audit.Report, error) 
 	network, err := protocol.NewNetwork(e.network.Genesis)
 	must(e.t, err)
 	a, err := audit.New(network, e.dir)
+	if err == nil && e.world.DraftsEveryBook() {
+		a.DraftEveryBook()
+	}
 	for _, step := range prepare {
 		if err == nil {
 			err = step(a)

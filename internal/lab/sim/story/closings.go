@@ -106,6 +106,9 @@ func (d *diary) note(m interface{ Snapshot() []byte }, height uint64, log *audit
 	d.states = append(d.states, s)
 }
 
+// DraftsEveryBook reports whether [World.DraftEveryBook] was called. The council's records show that.
+func (w *World) DraftsEveryBook() bool { return w.draftsEveryBook }
+
 // ClosingStates returns one for each block in which a state machine has ended a cycle.
 func (w *World) ClosingStates(name auditlog.Name) []ClosingState {
 	return append([]ClosingState{}, w.diaries[name].states...)

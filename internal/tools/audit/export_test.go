@@ -1,4 +1,0 @@
-package audit
-
-// DraftEveryBook is for the history of a council that did.
-func (a *Audit) DraftEveryBook() { a.draftsEveryBook = true }
