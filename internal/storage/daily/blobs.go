@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"io/fs"
 	"path/filepath"
 	"sync"
 
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -50,7 +51,7 @@ func (b *Blobs) get(hash protocol.Hash, kept bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.Open(*p.path)
+	file, err := vfs.Open(*p.path)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func (b *Blobs) find(hash protocol.Hash, kept bool) (p place, err error) {
 // lookThrough takes the last of some files. It passes over damage, which may lie beyond all that is wanted.
 func (b *Blobs) lookThrough(files *[]File, locate func(io.ReaderAt, int64, func(protocol.Hash, int64, int)) error) error {
 	path := (*files)[len(*files)-1].Path
-	file, err := os.Open(path)
+	file, err := vfs.Open(path)
 	if err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (b *Blobs) lookThrough(files *[]File, locate func(io.ReaderAt, int64, func(
 	err = locate(file, info.Size(), func(blob protocol.Hash, offset int64, size int) {
 		b.places[blob] = place{path: &path, offset: offset, size: size}
 	})
-	if _, host := errors.AsType[*os.PathError](err); host {
+	if _, host := errors.AsType[*fs.PathError](err); host {
 		return err
 	}
 	*files = (*files)[:len(*files)-1]

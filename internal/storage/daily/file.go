@@ -7,12 +7,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -143,7 +143,7 @@ func (f ClosingFile) Check(net *protocol.Network) (s Signed, _ error) {
 }
 
 func (f ClosingFile) read(net *protocol.Network, s *Signed, rest func(*bufio.Reader) error) error {
-	file, err := os.Open(f.Path)
+	file, err := vfs.Open(f.Path)
 	if err != nil {
 		return err
 	}

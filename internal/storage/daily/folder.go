@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/protocol"
 )
 
@@ -53,7 +53,7 @@ func List(dir string) (Folder, error) {
 	if err := disk.FinishReplacing(dir); err != nil {
 		return Folder{}, err
 	}
-	entries, err := os.ReadDir(dir)
+	entries, err := vfs.ReadDir(dir)
 	f := Folder{dir: dir}
 	for _, e := range entries {
 		f.files = append(f.files, e.Name())
@@ -107,12 +107,12 @@ func (l Log) PartsAfter(auditRecords uint64) []File {
 	return nil
 }
 
-// A Reader reads the parts of an audit log as one file. An error of the host's has an [os.PathError].
+// A Reader reads the parts of an audit log as one file. An error of the host's has an [io/fs.PathError].
 type Reader struct {
 	*auditlog.Reader
 	log  Log
 	net  *protocol.Network
-	file *os.File
+	file vfs.File
 }
 
 // Last reads the header of the last part.
@@ -180,7 +180,7 @@ func (r *Reader) join(rest []File) error {
 
 func (r *Reader) open(part File) (*auditlog.Reader, error) {
 	r.Close()
-	file, err := os.Open(part.Path)
+	file, err := vfs.Open(part.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +209,7 @@ func (r *Reader) Close() {
 
 // A noting reader keeps the host's error, which a header's reader would take for damage.
 type noting struct {
-	file *os.File
+	file vfs.File
 	err  error
 }
 

@@ -221,8 +221,8 @@ func (p *pastRecords) get(key []byte, must func(error)) ([]byte, bool) {
 }
 
 func (p *pastRecords) run(name runName) (r *run, err error) {
-	if r = p.open[name]; r != nil {
-		return r, nil
+	if p.open[name] != nil {
+		return p.open[name], nil
 	}
 	if p.open == nil || len(p.open) == openRuns {
 		err = p.close()

@@ -68,7 +68,8 @@ type noted struct {
 
 func (n noted) Put(key, value []byte) {
 	n.Records.Put(key, value)
-	key, value = bytes.Clone(key), bytes.Clone(value)
+	key = bytes.Clone(key)
+	value = bytes.Clone(value)
 	n.diary.writes = append(n.diary.writes, func(a *archive.Archive) { a.Put(key, value) })
 }
 
