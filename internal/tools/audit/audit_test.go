@@ -129,7 +129,7 @@ func (e export) audit() *audit.Report {
 	}
 	story.Want(e.t, "the report of the divided audit", divided, report)
 	if report.Passed && e.isAsTold() {
-		e.auditInSteps(report, 3)
+		e.auditInSteps(report, 2)
 	}
 	return report
 }

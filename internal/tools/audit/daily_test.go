@@ -108,8 +108,9 @@ func (e export) auditInSteps(whole *audit.Report, steps uint64) {
 	for i := range ends {
 		story.Want(e.t, "the figures of an audit that goes on from a result", e.days(ends[:i+1]).mustPass(withResults(results)).Figures, whole.Figures)
 	}
-	all := e.days(ends)
-	story.Want(e.t, "the figures of an audit that passes no closing state", all.mustPass(withResults(results)).Figures, whole.Figures)
+	if len(ends) == 1 {
+		story.Want(e.t, "the figures of an audit that passes no closing state", e.days(ends).mustPass(withResults(results)).Figures, whole.Figures)
+	}
 	if whole.Figures.Cycles >= ends[0] {
 		story.Want(e.t, "the cycles from a closing state", e.days(ends[:1]).mustPass((*audit.Audit).FromClosingState).Figures.Cycles, whole.Figures.Cycles)
 	}

@@ -55,10 +55,10 @@ func (d *diary) of(records machine.Records) machine.Records {
 	return noted{Records: records, diary: d}
 }
 
-// Wrote reports whether an audit log is still the world's own, and no test has put another in its place.
+// Wrote reports whether an audit log is still the world's own, and leads to its closing states.
 func (w *World) Wrote(name auditlog.Name) bool {
-	log := w.diaries[name].log
-	return log == nil || log == w.AuditLogs[name]
+	d := w.diaries[name]
+	return d != nil && (d.log == nil || d.log == w.AuditLogs[name])
 }
 
 type noted struct {

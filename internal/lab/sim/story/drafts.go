@@ -1,10 +1,16 @@
 package story
 
-import "korvane.example/korvane/protocol"
+import (
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+)
 
 // DraftEveryBook has the council net any book as it does a large one. It must come before the first cycle.
 func (w *World) DraftEveryBook() {
 	w.draftsEveryBook = true
+	if w.Council.Settled() > 0 {
+		delete(w.diaries, auditlog.Council) // No replay would know when that began.
+	}
 	w.Council.DraftEveryBook()
 }
 
