@@ -221,7 +221,9 @@ func (x *exporter) saveClosingStates(ctx context.Context, log daily.Log, closing
 	}
 	for _, s := range closings {
 		var state daily.State
-		if err := x.fetch(ctx, func() *pb.ReadTapeRequest { return &pb.ReadTapeRequest{Frames: s.Head.AuditRecords, ClosingState: true} }, func(from io.Reader) (err error) {
+		if err := x.fetch(ctx, func() *pb.ReadTapeRequest {
+			return &pb.ReadTapeRequest{Frames: s.Head.AuditRecords, ClosingState: true}
+		}, func(from io.Reader) (err error) {
 			state, err = s.ReadState(from)
 			return err
 		}); err != nil {

@@ -55,7 +55,9 @@ func (s Shelf) equal(other Shelf) bool {
 	return s.Date == other.Date && s.Hash == other.Hash && s.lasting == other.lasting && s.serial == other.serial && slices.Equal(s.ranges, other.ranges)
 }
 
-func (v Volume) equal(other Volume) bool { return v.Hash == other.Hash && slices.Equal(v.ranges, other.ranges) }
+func (v Volume) equal(other Volume) bool {
+	return v.Hash == other.Hash && slices.Equal(v.ranges, other.ranges)
+}
 
 // Read goes through all that a day's volumes keep and hold. It fails with [ErrInconsistent] unless Get would find each record.
 func (s *Series) Read(day Day, fetch Fetch, keep func(Hash), put func(key, value []byte)) error {

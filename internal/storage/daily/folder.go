@@ -30,7 +30,9 @@ func PartName(name auditlog.Name, after uint64) string {
 }
 
 // ClosingName returns the name of the file of the closing state that follows so many audit records.
-func ClosingName(name auditlog.Name, after uint64) string { return fileName(name, after, closingSuffix) }
+func ClosingName(name auditlog.Name, after uint64) string {
+	return fileName(name, after, closingSuffix)
+}
 
 func fileName(name auditlog.Name, after uint64, suffix string) string {
 	return fmt.Sprintf("%s%s%012d%s", strings.TrimSuffix(name.File(), partSuffix), afterMark, after, suffix)
