@@ -19,6 +19,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
@@ -38,6 +39,8 @@ type Archive struct {
 	days      map[uint32]*index.Index // all that are on this disk, by date
 	recent    recent
 	recalling chan struct{} // has one place, for the caller of Recall that is loading
+
+	screens atomic.Bool // MayHave has been called
 
 	viewing sync.RWMutex // Readers hold it while they use a day's index.
 	view    view
@@ -124,14 +127,13 @@ func (a *Archive) insist(err error) {
 func (a *Archive) MayHave(keys []byte, keySize int) []bool {
 	maybe := make([]bool, len(keys)/keySize)
 	hashes := make([]uint32, len(maybe))
-	places := make([]place, len(maybe))
+	a.screens.Store(true)
 	var wanted ranges
 	anyLasting := false
 	for i := range maybe {
 		key := keys[i*keySize:][:keySize]
 		hashes[i] = hashKey(key)
 		p, serial := a.Series.place(key)
-		places[i] = p
 		if !serial {
 			anyLasting = true
 		} else if !wanted.hold(p) {
@@ -162,7 +164,8 @@ func (a *Archive) MayHave(keys []byte, keySize int) []bool {
 	a.viewing.RUnlock()
 	a.insist(err)
 	if v.archived != nil && v.archived.ranges.overlap(wanted) {
-		for i, p := range places {
+		for i := range maybe {
+			p, _ := a.Series.place(keys[i*keySize:][:keySize])
 			maybe[i] = maybe[i] || v.archived.ranges.hold(p)
 		}
 	}

@@ -211,8 +211,11 @@ func (s *Series) place(key []byte) (p place, serial bool) {
 	if !s.serial(key) {
 		return p, false
 	}
-	var padded [12]byte
 	length := min(int(s[key[0]]), len(key))
+	if len(key) >= length+8 {
+		return place{series: binary.BigEndian.Uint32(key) &^ (1<<(32-8*length) - 1), number: binary.BigEndian.Uint64(key[length:])}, true
+	}
+	var padded [12]byte
 	copy(padded[:4], key[:length])
 	copy(padded[4:], key[length:])
 	return place{series: binary.BigEndian.Uint32(padded[:]), number: binary.BigEndian.Uint64(padded[4:])}, true

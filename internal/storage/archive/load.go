@@ -129,6 +129,14 @@ func (a *Archive) Load(c Contents, fetch, recall Fetch) (archivedAt time.Time, _
 	if err := fill(a.lasting, total, lasting, fetch); err != nil {
 		return archivedAt, fmt.Errorf("archive: %w", err)
 	}
+	// New keys are asked about in the newest day's index, and seldom in any other.
+	for i, day := range next.days {
+		if i == 0 && a.screens.Load() {
+			day.index.KeepSieve()
+		} else {
+			day.index.DropSieve()
+		}
+	}
 	a.viewing.Lock()
 	a.view = next
 	a.viewing.Unlock()

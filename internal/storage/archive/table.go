@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 
+	"korvane.example/korvane/internal/base/hugepages"
 	"korvane.example/korvane/internal/storage/index"
 )
 
@@ -14,7 +15,7 @@ import (
 // without pointers, which cost the garbage collector nothing to scan.
 type table struct {
 	chunks   [][]byte // Encoded records, which never move.
-	slots    []slot   // Open addressing; a power of two, at most half full.
+	slots    []slot   // Open addressing; a power of two, at most two thirds full.
 	count    int
 	expected int // How many records the volume before had.
 	kept     [][32]byte
@@ -79,9 +80,9 @@ func (t *table) mayHave(hashes []uint32, maybe []bool) {
 }
 
 func (t *table) put(key, value []byte) {
-	if 2*t.count >= len(t.slots) {
+	if 3*t.count >= 2*len(t.slots) {
 		old := t.slots
-		t.slots = make([]slot, max(2*len(old), 64, 1<<bits.Len(uint(t.expected))))
+		t.slots = hugepages.Make[slot](max(2*len(old), 64, 1<<bits.Len(uint(t.expected+t.expected/2))))
 		for _, s := range old {
 			if s.hash != 0 {
 				t.place(s)

@@ -54,6 +54,9 @@ type Index struct {
 	merged *sync.Cond
 	runs   []*run // Oldest first.
 	err    error  // Once set, nothing more is written.
+	// Sieve, unless it is nil, has every key of the runs. Filling is to replace it.
+	sieve, filling sieve
+	stopFilling    context.CancelFunc
 }
 
 // Open opens or creates the index in dir, which nothing else may use. It reads
@@ -216,6 +219,7 @@ func (x *Index) Add(first, end int, batches ...[]byte) error {
 	if err := x.admit(span{first: first, end: end}); err != nil {
 		return err
 	}
+	x.addToSieves(batches)
 	added, err := writeRun(x.ctx, x.dir, span{first: first, end: end}, keys, sources)
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -374,6 +378,7 @@ func (x *Index) stop() (err error) {
 		err = errors.Join(err, r.close())
 	}
 	x.runs = nil
+	x.sieve = nil
 	return err
 }
 

@@ -63,10 +63,10 @@ func (c *cursor) advance() (more bool, err error) {
 }
 
 func (c *cursor) before(other *cursor) bool {
-	order := c.prefix.Compare(other.prefix)
-	if order == 0 {
-		order = bytes.Compare(c.key, other.key)
+	if c.prefix != other.prefix {
+		return c.prefix.less(other.prefix)
 	}
+	order := bytes.Compare(c.key, other.key)
 	return order < 0 || (order == 0 && c.rank > other.rank)
 }
 

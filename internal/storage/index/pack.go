@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 )
 
 // Sorted records are packed for the disk by front coding: each key leaves out the bytes that it shares with the key before it.
@@ -17,31 +18,38 @@ const (
 
 // A Packer packs records whose keys strictly ascend. The zero value is ready to pack a first record.
 type Packer struct {
-	last        []byte
-	valueLength int
-	begun       bool
+	// These describe the last record. Its key is kept whole only if it is longer than its prefix.
+	prefix                 Prefix
+	long                   []byte
+	keyLength, valueLength int
+	begun                  bool
 }
 
 // Append appends one packed record.
 func (p *Packer) Append(dst, key, value []byte) []byte {
-	shared := 0
-	for limit := min(len(key), len(p.last), maxShared); shared < limit && key[shared] == p.last[shared]; {
+	prefix, limit := PrefixOf(key), min(len(key), p.keyLength, maxShared)
+	shared := min(prefix.shares(p.prefix), limit)
+	for shared >= prefixSize && shared < limit && key[shared] == p.long[shared] {
 		shared++
 	}
-	if p.begun && len(key) == len(p.last) && len(value) == p.valueLength {
+	if p.begun && len(key) == p.keyLength && len(value) == p.valueLength {
 		dst = append(dst, byte(shared))
 	} else {
 		dst = append(dst, byte(shared)|newLengths)
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(len(key))), uint64(len(value)))
 	}
-	p.last = append(p.last[:0], key...)
+	if len(key) > prefixSize {
+		p.long = append(p.long[:0], key...)
+	}
+	p.prefix = prefix
+	p.keyLength = len(key)
 	p.valueLength = len(value)
 	p.begun = true
 	return append(append(dst, key[shared:]...), value...)
 }
 
 // reset makes the next record a first one, which can be read without those before it.
-func (p *Packer) reset() { *p = Packer{last: p.last[:0]} }
+func (p *Packer) reset() { *p = Packer{long: p.long} }
 
 // An unpacker reads packed records in order. It accepts only what a Packer writes.
 type unpacker struct {
@@ -88,9 +96,35 @@ func Unpack(dst, packed []byte) ([]byte, bool) {
 		if !u.next() {
 			return nil, false
 		}
-		dst = Append(dst, u.key, u.value)
+		dst = u.appendAlike(Append(dst, u.key, u.value))
 	}
 	return dst, true
+}
+
+// appendAlike is given records that end with the one that was read last. If that is short, it goes on with those of the same
+// lengths, with two moves for each. It leaves anything odd to next.
+func (u *unpacker) appendAlike(dst []byte) []byte {
+	const move = 16
+	keyLength, body := len(u.key), len(u.key)+len(u.value)
+	if body > move || 2+keyLength > move {
+		return dst
+	}
+	rest, last := u.rest, len(dst)-2-body
+	for len(rest) > move && cap(dst)-len(dst) >= 2*move {
+		shared, room := int(rest[0]), dst[:cap(dst)]
+		if shared >= keyLength || rest[1] == room[last+2+shared] {
+			break
+		}
+		at := len(dst)
+		*(*[move]byte)(room[at:]) = [move]byte(room[last:])
+		*(*[move]byte)(room[at+2+shared:]) = [move]byte(rest[1:])
+		rest = rest[1+body-shared:]
+		dst = room[:at+2+body]
+		last = at
+	}
+	u.rest = rest
+	copy(u.key, dst[last+2:])
+	return dst
 }
 
 // findPacked returns the value of a key among packed records.
@@ -123,9 +157,23 @@ func findPacked(packed, key []byte) (value []byte, ok bool) {
 // most comparisons need not look at the keys themselves.
 type Prefix struct{ high, low uint64 }
 
+const prefixSize = 16
+
+// shares returns with how many bytes two prefixes begin alike.
+func (p Prefix) shares(other Prefix) int {
+	if p.high != other.high {
+		return bits.LeadingZeros64(p.high^other.high) / 8
+	}
+	return 8 + bits.LeadingZeros64(p.low^other.low)/8
+}
+
 // PrefixOf returns a key's prefix.
 func PrefixOf(key []byte) Prefix {
-	var padded [16]byte
+	if len(key) >= 8 {
+		kept := min(len(key), prefixSize)
+		return Prefix{high: binary.BigEndian.Uint64(key), low: binary.BigEndian.Uint64(key[kept-8:]) << (8 * uint(prefixSize-kept))}
+	}
+	var padded [prefixSize]byte
 	copy(padded[:], key)
 	return Prefix{high: binary.BigEndian.Uint64(padded[:]), low: binary.BigEndian.Uint64(padded[8:])}
 }

@@ -24,22 +24,21 @@ func (q *questions) key(number uint64) []byte { return q.keys[int(number)*q.keyS
 var questionPool = sync.Pool{New: func() any { return new(questions) }}
 
 // MayHave sets maybe[i] unless the index surely lacks the key with that number. The keys all have one size, and lie end to end.
-// It asks only the filters, one run at a time, so that many lines are on their way from memory at once.
+// It asks only the sieve and then the filters, one run at a time, so that many lines are on their way from memory at once.
 func (x *Index) MayHave(keys []byte, keySize int, maybe []bool) error {
 	q := questionPool.Get().(*questions)
 	defer questionPool.Put(q)
 	*q = questions{keys: keys, keySize: keySize, tags: q.tags[:0], spare: slices.Grow(q.spare, len(maybe)), probes: q.probes[:0], lines: q.lines}
-	for i := range maybe {
+	x.mu.RLock()
+	x.sieve.sift(keys, keySize, func(i int) {
 		if !maybe[i] {
 			q.tags = append(q.tags, Tag{Prefix: PrefixOf(q.key(uint64(i))), Place: uint64(i)})
 		}
-	}
+	})
 	Sort(q.tags, q.spare[:len(maybe)], q.key)
 	for _, tag := range q.tags {
 		q.probes = append(q.probes, newProbe(xxhash.Sum64(q.key(tag.Place))))
 	}
-
-	x.mu.RLock()
 	err := x.err
 	for i := 0; i < len(x.runs) && err == nil; i++ {
 		err = x.runs[i].screen(q, maybe)
@@ -70,7 +69,6 @@ func (r *run) screen(q *questions, maybe []bool) (err error) {
 
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer r.catchFault(&err)
-	const atOnce = 32
 	var lines [atOnce][lineSize]byte
 	for first := 0; first < len(q.lines); first += atOnce {
 		some := q.lines[first:min(first+atOnce, len(q.lines))]

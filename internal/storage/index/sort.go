@@ -22,6 +22,9 @@ func Sort(tags, spare []Tag, keyAt func(place uint64) []byte) {
 		differ.low |= tags[i].Prefix.low ^ tags[0].Prefix.low
 	}
 	const few = 24
+	if len(tags) <= few && insertByPrefix(tags) {
+		return
+	}
 	if len(tags) <= few || differ == (Prefix{}) {
 		slices.SortFunc(tags, func(a, b Tag) int {
 			if order := a.Prefix.Compare(b.Prefix); order != 0 {
@@ -57,6 +60,26 @@ func Sort(tags, spare []Tag, keyAt func(place uint64) []byte) {
 		}
 		start = end
 	}
+}
+
+// insertByPrefix sorts a few tags by their prefixes, and reports whether those all differ.
+func insertByPrefix(tags []Tag) (distinct bool) {
+	distinct = true
+	for i := 1; i < len(tags); i++ {
+		tag, at := tags[i], i
+		for ; at > 0 && tag.Prefix.less(tags[at-1].Prefix); at-- {
+			tags[at] = tags[at-1]
+		}
+		tags[at] = tag
+		distinct = distinct && (at == 0 || tags[at-1].Prefix != tag.Prefix)
+	}
+	return distinct
+}
+
+func (p Prefix) less(other Prefix) bool {
+	_, borrow := bits.Sub64(p.low, other.low, 0)
+	_, borrow = bits.Sub64(p.high, other.high, borrow)
+	return borrow != 0
 }
 
 // byteAfter returns the eight bits that follow so many.
