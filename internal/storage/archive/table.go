@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"math/bits"
 
-	"korvane.example/korvane/internal/base/hugepages"
 	"korvane.example/korvane/internal/storage/index"
 )
 
@@ -82,7 +81,7 @@ func (t *table) mayHave(hashes []uint32, maybe []bool) {
 func (t *table) put(key, value []byte) {
 	if 3*t.count >= 2*len(t.slots) {
 		old := t.slots
-		t.slots = hugepages.Make[slot](max(2*len(old), 64, 1<<bits.Len(uint(t.expected+t.expected/2))))
+		t.slots = make([]slot, max(2*len(old), 64, 1<<bits.Len(uint(t.expected+t.expected/2))))
 		for _, s := range old {
 			if s.hash != 0 {
 				t.place(s)

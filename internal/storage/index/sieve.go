@@ -6,8 +6,6 @@ import (
 	"hash/maphash"
 	"runtime"
 	"sync/atomic"
-
-	"korvane.example/korvane/internal/base/hugepages"
 )
 
 // A sieve is one Bloom filter in memory over the keys of all the runs. It lets MayHave pass over nearly every new key after
@@ -107,7 +105,7 @@ func (x *Index) KeepSieve() {
 		runs = append(runs, again)
 	}
 	ctx, stop := context.WithCancel(x.ctx)
-	filling := sieve(hugepages.Make[atomic.Uint64](int(size / 8)))
+	filling := make(sieve, size/8)
 	x.filling = filling
 	x.stopFilling = stop
 	x.merges.Go(func() {
