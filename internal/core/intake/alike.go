@@ -5,12 +5,12 @@ import (
 )
 
 // saveAlike is called when a plain row has just been saved. It saves the plain rows of the same venue that follow it, up to the
-// first that needs a closer look, and returns that one's number. They differ from the saved row only in their identities, parties,
+// first that needs a closer look or has not been screened, and returns that one's number. They differ from the saved row only in their identities, parties,
 // securities and amounts, so every rule that looks at none of those has been applied already. Answering them one by one gives the same state.
 func (s *Shard) saveAlike(a *answering, saved int, maybeSaved []bool) (next int) {
 	batch, first := a.batch, saved+1
 	row, venue := batch.plainRow(saved), batch.places[saved].venue
-	end := first + int(min(max(0, s.venueHeadroom(row.Venue)), int64(batch.Len()-first)))
+	end := first + int(min(max(0, s.venueHeadroom(row.Venue)), int64(len(maybeSaved)-first)))
 	for next = first; next < end && batch.places[next].venue == venue && !maybeSaved[next]; next++ {
 		key, terms := a.key(next), &batch.terms[next]
 		row.Buyer = terms.Buyer

@@ -90,6 +90,9 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 	return a
 }
 
+// screenedRows is how many rows are asked about together. Their places in the index are then still in the processor's cache when they are saved.
+const screenedRows = 512
+
 // answer answers each row of a batch in order, and files the batch.
 func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered {
 	a := s.begin(height, hash, data)
@@ -98,9 +101,12 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: a.allAcknowledged(count, s.Open()), Saved: slices.Repeat([]bool{true}, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
 	early := s.net.CancelsRefusedTrades() && s.hasEarlyDate(a.batch)
-	maybeSaved := s.screen(a.batch.keys, early)
+	maybeSaved := make([]bool, 0, count)
 	s.screenSides(a.batch.sides, early)
 	for i := 0; i < count; {
+		if i == len(maybeSaved) {
+			maybeSaved = append(maybeSaved, s.screen(a.batch.keys[i*shortKeySize:min(i+screenedRows, count)*shortKeySize], early)...)
+		}
 		row := a.batch.row(i)
 		var answer protocol.Answer
 		if row.OneSided() {

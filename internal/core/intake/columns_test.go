@@ -18,7 +18,7 @@ func motleyBatch(w *story.World, random *rand.Rand) *intake.Batch {
 	net := w.Council.Network()
 	batch := &intake.Batch{Header: intake.Header{Nonce: random.Uint64(), ConfigVersion: net.ConfigVersion, Came: w.Shards[0].Now()}}
 	for range 1 + random.IntN(3) {
-		trades := make([]protocol.Obligation, 1+random.IntN(60))
+		trades := make([]protocol.Obligation, 1+random.IntN(60)+random.IntN(12)/11*600)
 		venue := cast.Venues[random.IntN(2)]
 		for i := range trades {
 			o := &trades[i]

@@ -14,8 +14,8 @@ import (
 func TestPackedRecordsAgainstAMap(t *testing.T) {
 	// Few letters and few lengths make keys that share much, and some share more than one byte can count.
 	keys := rapid.Custom(func(t *rapid.T) string {
-		start := rapid.SampledFrom([]int{0, 0, 0, maxShared - 2}).Draw(t, "start")
-		return string(make([]byte, start)) + rapid.StringMatching(`[abc]{4}|[abc]{0,5}`).Draw(t, "end")
+		start := rapid.SampledFrom([]int{0, 0, 0, 5, 9, prefixSize - 3, maxShared - 2}).Draw(t, "start")
+		return string(make([]byte, start)) + rapid.StringMatching(`[ab\x00]{4}|[ab\x00]{0,5}`).Draw(t, "end")
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		model := rapid.MapOfN(keys, rapid.StringMatching(`[xy]{2}|x{0,3}`), 0, 100).Draw(t, "records")
@@ -25,7 +25,7 @@ func TestPackedRecordsAgainstAMap(t *testing.T) {
 			plain = Append(plain, []byte(key), []byte(model[key]))
 			packed = packer.Append(packed, []byte(key), []byte(model[key]))
 		}
-		if got, ok := Unpack(nil, packed); !ok || !bytes.Equal(got, plain) {
+		if got, ok := Unpack(make([]byte, 0, rapid.IntRange(0, 2*len(plain)).Draw(t, "room")), packed); !ok || !bytes.Equal(got, plain) {
 			t.Fatalf("%x unpacks as %x", packed, got)
 		}
 		for _, key := range slices.AppendSeq(rapid.SliceOf(keys).Draw(t, "others"), maps.Keys(model)) {
