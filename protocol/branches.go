@@ -169,6 +169,9 @@ func (n *Network) TakesSpeltRows() bool { return n.ProtocolVersion() >= 4 }
 // SendsFragments reports whether each signer of a long instruction or receipt sends a fragment of it unasked. Earlier releases would drop that. Nothing replicated depends on it.
 func (n *Network) SendsFragments() bool { return n.ProtocolVersion() >= 4 }
 
+// Reprieves reports whether a cycle that an outage disturbs spares what fails in it, as a late one does, and so need not wait for members to fund.
+func (n *Network) Reprieves() bool { return n.ProtocolVersion() >= 4 }
+
 // TakesKinds reports whether a trade may be a free delivery or a payment alone.
 func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }
 

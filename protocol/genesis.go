@@ -134,6 +134,9 @@ type MemberInfo struct {
 	Key  Key    `json:"key"`
 }
 
+// MaxReprieves is how many of the cycles that are disturbed, and not late, may spare one obligation. It has at most that many extra tries in them.
+const MaxReprieves = 4
+
 // DefaultGenesis returns the rules of production, with nobody listed yet. Their totals fit the smallest host in docs/operators/CAPACITY.md.
 func DefaultGenesis(name string) Genesis {
 	return Genesis{

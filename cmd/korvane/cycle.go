@@ -90,6 +90,8 @@ func cycleText(w io.Writer, c client.Cycle) {
 	}
 	if c.Late && c.Carried > 0 {
 		fmt.Fprintln(w, "it ran late, so what it carried has not used up a try, unless too much had failed")
+	} else if c.Disturbed && c.Carried > 0 {
+		fmt.Fprintln(w, "an outage disturbed it, so from version 4 what it carried may have one more try")
 	}
 	if c.Netting.FellBack {
 		fmt.Fprintln(w, "netting worked around a bug of its own, so less may have settled than could have")

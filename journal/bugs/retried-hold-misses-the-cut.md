@@ -8,7 +8,7 @@ The gateway sent the holds again, and had their answers about 2 s after the work
 ## Cause
 
 The council cuts on time while a shard is away. The shard then closes that cycle before it takes a new row.
-After an outage of the council, the cut [waits for revocations](../../spec/outages.md#outages), and holds gain from that. But it waits only once a mandate has been given on the network.
+After an outage of the council, the cut [waits for revocations](../../spec/outages.md#outages), and holds gain from that. But it waits only once a mandate has been given on the network, and only after an outage of 10 s ([why](../120-one-more-try.md)).
 
 ## Why it stays
 

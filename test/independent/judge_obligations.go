@@ -371,7 +371,7 @@ func (j *judge) ending(t *trade) {
 	}
 	for number := t.first; number < s.Cycle; number++ {
 		_, awaited := j.sparedByQueues(t, number)
-		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.opens()+j.net.configVersionOf(number).carry+j.spared(t.opens(), number)+awaited, id, s)
+		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.opens()+j.net.configVersionOf(number).carry+j.spared(t.opens(), number)+j.reprieved(t, number)+awaited, id, s)
 		tried(number)
 	}
 	// A cancellation may strike in the same cycle as a bar or a mandate's limit. Either reason is then true.
@@ -396,7 +396,7 @@ func (j *judge) ending(t *trade) {
 	case !struck(s):
 		awaited, _ := j.sparedByQueues(t, s.Cycle)
 		j.saw(excludedFairly, "spared for a queue's sake", awaited > 0)
-		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || j.endsTerm(t, s.Cycle) || s.Cycle >= t.opens()+ed.carry+j.spared(t.opens(), s.Cycle)+awaited, id, s)
+		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || j.endsTerm(t, s.Cycle) || s.Cycle >= t.opens()+ed.carry+j.spared(t.opens(), s.Cycle)+j.reprieved(t, s.Cycle)+awaited, id, s)
 		if j.heldBy(t, s.Cycle) != 0 {
 			return // Its reason is for heldStatus.
 		}

@@ -213,7 +213,11 @@ func (j *judge) aborts() {
 		if causes["outage"] > 0 {
 			// A cycle waits for funding once, and turns out to be disturbed once. If it becomes late meanwhile, it may have to begin that wait again.
 			// No later cycle is an excuse, since a claim that covers one before this commit covers this one too.
+			// From version 4 no run lacks places, so an earlier cycle's outage is an excuse only for what was saved before the switch.
 			allowed := 0
+			if j.net.protocolVersion(oldest) >= 4 {
+				oldest = number
+			}
 			if slices.ContainsFunc(j.cycles[oldest:number+1], (*cycleFacts).GetDisturbed) {
 				allowed++
 			}

@@ -7,7 +7,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 )
 
-// lastTry waits for the cycle by which all that has been saved so far has had its tries, and returns it. A late cycle is no try.
+// lastTry waits for the cycle by which all that has been saved so far has had its tries, and returns it. A late cycle is no try, and a disturbed one may be none.
 func (r *run) lastTry(ctx context.Context) uint64 {
 	number := r.known().open(now())
 	last := number + r.known().latest().carry + 1
@@ -18,7 +18,7 @@ func (r *run) lastTry(ctx context.Context) uint64 {
 			sleep(ctx, 100*time.Millisecond)
 			continue
 		}
-		if c.Late {
+		if c.Late || c.Disturbed {
 			last++
 		}
 		number++
@@ -59,6 +59,23 @@ func (j *judge) spared(first, last uint64) (count uint64) {
 	for number := first; number <= last && number < uint64(len(j.cycles)); number++ {
 		if j.cycles[number].Late {
 			count++
+		}
+	}
+	return count
+}
+
+// maxReprieves is how many cycles that are disturbed and not late spare one obligation.
+const maxReprieves = 4
+
+// reprieved counts those that have spared an obligation, up to some cycle.
+func (j *judge) reprieved(t *trade, last uint64) (count uint64) {
+	met := 0
+	for number := t.first; number <= last && number < uint64(len(j.cycles)) && met < maxReprieves; number++ {
+		if c := j.cycles[number]; c.Disturbed && !c.Late && j.net.protocolVersion(number) >= 4 {
+			met++
+			if number >= t.opens() {
+				count++
+			}
 		}
 	}
 	return count

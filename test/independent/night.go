@@ -69,8 +69,9 @@ func (v *evening) steal(revokes bool) {
 	}
 	v.at(v.outage.from + second)
 	v.sendBundle(oldVenue, rows...)
-	// Only a cut that the council's absence has held up waits for a revocation.
-	if revokes && v.councilAway && v.net.open(v.outage.from+second) < v.net.open(v.outage.to) {
+	// Only a cut that the council's absence has held up waits for a revocation, and only if that lasted as long as the wait.
+	long := v.outage.to-v.outage.from > min(10*second, v.net.cutoff(1)-v.net.cutoff(0))+second
+	if revokes && v.councilAway && long && v.net.open(v.outage.from+second) < v.net.open(v.outage.to) {
 		v.at(v.outage.to + revokesAfter.Microseconds())
 		v.give(v.nextMandate(granter, oldVenue, 0, 0))
 		v.awaitEnd(deals...)

@@ -2169,7 +2169,8 @@ type GetCycleResponse struct {
 	Waiting uint64 `protobuf:"varint,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Once it is committed: it ran behind the schedule, so it does not count among the tries of the obligations that it spared.
 	Late bool `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
-	// Once it is committed, from version 3: it was late, or the service was away in it. From version 4 that adds to the mandates' allowances.
+	// Once it is committed, from version 3: it was late, or the service was away in it. From version 4 that adds to the mandates' allowances,
+	// and gives what it left out one more try.
 	Disturbed     bool `protobuf:"varint,10,opt,name=disturbed,proto3" json:"disturbed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -350,6 +350,7 @@ func (c *Council) commit() {
 		c.records.Put(disturbedKey(c.settled+1), nil)
 	}
 	c.away.commit(c.settled + 1)
+	c.keepReprieves()
 	c.giveNotice()
 	c.countOpen()
 	c.keepPace()

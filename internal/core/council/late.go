@@ -87,6 +87,8 @@ func lateKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{
 type carrying struct {
 	cycles uint64
 	spared []sparing // by position
+	// crowded says that it would have spared more, if there had been places.
+	crowded bool
 	// swept has the dated ones that it settles without a turn.
 	swept sweptSet
 }
@@ -98,13 +100,31 @@ type sparing struct {
 }
 
 // carrying returns that of the last attempt.
-func (c *Council) carrying() carrying {
+func (c *Council) carrying() carrying { return c.carryingIf(c.settling.disturbed) }
+
+// carryingIf returns that of the last attempt, had it taken its cycle for disturbed or not.
+func (c *Council) carryingIf(disturbed bool) carrying {
 	s := c.settling
 	carry := carrying{cycles: uint64(c.rules.CarryCycles), swept: s.sweep.settled}
-	if awaiting := c.due().queues().Awaiting(s.fit.Excluded, c.due().held, c.due().struck); s.late || len(awaiting) > 0 {
-		carry.spared = c.due().spare(s.fit.Excluded, awaiting, s.late, protocol.Divide(c.rules.ObligationTotal, len(c.rules.Members), 1))
+	from := c.sparesFrom(disturbed)
+	if awaiting := c.due().queues().Awaiting(s.fit.Excluded, c.due().held, c.due().struck); from != sparesNone || len(awaiting) > 0 {
+		carry.spared, carry.crowded = c.due().spare(s.fit.Excluded, awaiting, from, protocol.Divide(c.rules.ObligationTotal, len(c.rules.Members), 1))
 	}
 	return carry
+}
+
+// sparesNone is after any obligation's first cycle.
+const sparesNone = math.MaxUint64
+
+// sparesFrom returns the first cycle whose obligations the last attempt spares.
+func (c *Council) sparesFrom(disturbed bool) uint64 {
+	switch {
+	case c.settling.late:
+		return 0
+	case disturbed && c.rules.Reprieves():
+		return c.away.reprieves.reach()
+	}
+	return sparesNone
 }
 
 // apply brings the note of the obligation at a position up to date.
@@ -166,9 +186,9 @@ func (d *due) eachUndatedFailure(shortfalls []netting.Shortfall, visit func(posi
 	}
 }
 
-// spare chooses what a cycle spares, of those at some sorted positions, and then of all others if it is late. It takes
+// spare chooses what a cycle spares, of those at some sorted positions, and then of all others from some first cycle on. It takes
 // all that have a place already, and the others oldest first while there is room. So lateness only ever adds to what is spared.
-func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, late bool, room protocol.Division) (spared []sparing) {
+func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, from uint64, room protocol.Division) (spared []sparing, crowded bool) {
 	var signed, bundled places
 	placesOf := func(position int) *places {
 		if d.venueAt(position) != 0 {
@@ -183,22 +203,24 @@ func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, late bool, r
 	})
 	pass := func(wanted bool) {
 		d.eachUndatedFailure(shortfalls, func(position int, n *note, terms netting.Obligation, atFault protocol.Party) {
-			if _, listed := slices.BinarySearch(first, uint32(position)); listed != wanted || n.spared == math.MaxUint32 {
+			if _, listed := slices.BinarySearch(first, uint32(position)); listed != wanted || n.spared == math.MaxUint32 || !listed && d.firstCycleAt(position) < from {
 				return
 			}
 			if charged := placesOf(position).find(n, terms, atFault, room); charged != 0 {
 				spared = append(spared, sparing{position: uint32(position), charged: charged})
+			} else {
+				crowded = true
 			}
 		})
 	}
 	if len(first) > 0 {
 		pass(true)
 	}
-	if late {
+	if from != sparesNone {
 		pass(false)
 	}
 	slices.SortFunc(spared, func(a, b sparing) int { return cmp.Compare(a.position, b.position) })
-	return spared
+	return spared, crowded
 }
 
 // find returns the party that is charged for an obligation's place, or zero if there is none for it.
@@ -229,14 +251,20 @@ func (c *Council) heedLateness() (stands bool) {
 		return true
 	}
 	s.late = true
+	return c.spareMore(c.carrying())
+}
+
+// spareMore has the last attempt spare more than it did. It reports whether that leaves its proposal as it is, by taking back no rejection.
+func (c *Council) spareMore(carry carrying) (stands bool) {
+	s := c.settling
 	proposed := s.carry
-	s.carry = c.carrying()
+	s.carry = carry
 	if len(s.carry.spared) == 0 {
 		return true
 	}
 	_, _, carried := c.due().kept(s.fit.Excluded, proposed)
-	_, _, carriedIfLate := c.due().kept(s.fit.Excluded, s.carry)
-	return carriedIfLate == carried
+	_, _, carriedNow := c.due().kept(s.fit.Excluded, s.carry)
+	return carriedNow == carried
 }
 
 // appendLateness ends a snapshot, from the version that has this rule on.

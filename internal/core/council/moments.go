@@ -36,6 +36,7 @@ func (n *latestConfig) KeepsCloses() bool             { return n.network().Takes
 func (n *latestConfig) KeepsOutages() bool            { return n.network().MeasuresOutages() }
 func (n *latestConfig) TimesOutages() bool            { return n.network().TimesOutages() }
 func (n *latestConfig) SparesShrinkingBacklogs() bool { return n.network().SparesShrinkingBacklogs() }
+func (n *latestConfig) KeepsReprieves() bool          { return n.network().Reprieves() }
 func (n *latestConfig) KeepsPace() bool               { return n.network().SparesLateCycles() }
 func (n *latestConfig) KeepsDrafts() bool             { return n.network().DraftsBooks() }
 func (n *latestConfig) KeepsMends() bool              { return n.network().NetsPromptly() }
@@ -61,6 +62,7 @@ func (r *cycleRules) PricesContestedBooks() bool { return r.network().PricesCont
 func (r *cycleRules) RecordsBriefChoices() bool  { return r.network().RecordsBriefChoices() }
 func (r *cycleRules) RecordsChoices() bool       { return r.network().RecordsChoices() }
 func (r *cycleRules) RefitsAfterSweeps() bool    { return r.network().RefitsAfterSweeps() }
+func (r *cycleRules) Reprieves() bool            { return r.network().Reprieves() }
 func (r *cycleRules) SparesLateCycles() bool     { return r.network().SparesLateCycles() }
 func (r *cycleRules) StagesLegs() bool           { return r.network().StagesLegs() }
 func (r *cycleRules) SweepsLastTurns() bool      { return r.network().SweepsLastTurns() }

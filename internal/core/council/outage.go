@@ -13,8 +13,8 @@ import (
 // From version 3 the council does not guess at outages. Each authority measures the time for which the service is really there,
 // and five of them tell the log that it was away in a cycle. Two rules follow.
 //
-//   - A cycle rejects nothing as short or held until its parties have had the time to fund that they would have had. An attempt
-//     that would is aborted, and the next waits until five authorities say that the time is made up.
+//   - A cycle rejects nothing as short or held until its parties have had the time to fund that they would have had. From version 4 it gives
+//     them another try if it can (reprieve.go). Otherwise the attempt is aborted, and the next waits until five authorities say that the time is made up.
 //   - That cycle is disturbed, as a late one is, so it adds to the allowances (allowances.go), or in version 3 queues what is over a mandate.
 
 // An Absence is the cycles in which the service was away. Two that one obligation can have met count as one.
@@ -26,6 +26,8 @@ type Absence struct {
 	counted uint64
 	// counts has the cycles without a commit that count for other than one. It is oldest first, and is replaced to be changed.
 	counts []cycleCounts
+
+	reprieves reprieves
 }
 
 // A cycleCounts is some cycles, each of which counts for so many.
@@ -180,6 +182,7 @@ func (c *Council) debt() (owed debt) {
 	}
 	// If the outage reaches the end of the day, a venue's trade that fails may keep its room through the last day of another.
 	endsDay := d.cycle < c.away.last && d.nextDay == d.dates.day && c.net.Day(c.away.last+1) > d.dates.day
+	endsDay = endsDay && (!c.rules.Reprieves() || d.room.HasWaiters()) // That other draws on an allowance, unless it is queued.
 	fail := func(position int) {
 		n, first := d.Tally.noteAt(position), d.firstCycleAt(position)
 		s.carry.apply(&n, position)
@@ -191,7 +194,7 @@ func (c *Council) debt() (owed debt) {
 			if d.cycle <= c.away.last && (ends || d.waiting.deferred > 0 && n.last <= d.dates.day) {
 				owed.lastDay = Span{First: d.cycle, Last: d.cycle}
 			}
-		case ends:
+		case ends && (s.carry.crowded || !c.away.Reprieved(c.rules.network(), first)):
 			if tries := c.away.Took(n.firstTry(first, d.cycle, s.carry.cycles), s.carry.cycles); tries.Last >= owed.tries.Last {
 				owed.tries = tries
 			}
@@ -267,9 +270,10 @@ func (c *Council) heedOutage() Cause {
 		return NoCause
 	}
 	s, d := c.settling, c.due()
+	stands := c.heedReprieve()
 	s.owed = c.debt()
 	switch {
-	case s.owed != debt{}, c.disturbed() && !s.disturbed && d.room.DependsOnOutage():
+	case !stands, s.owed != debt{}, c.disturbed() && !s.disturbed && d.room.DependsOnOutage():
 		return CauseOutage
 	case c.mayHaveEndedMandates(s.mandates, s.configVersion) && d.queues().StoppedBy(c.endedMandates(c.governance.Mandates().Changes(), c.net.ConfigVersion)):
 		return CauseMandate
@@ -323,6 +327,9 @@ func (s *state) appendOutages(b []byte) []byte {
 	if s.net.TimesOutages() {
 		b = wire.AppendList(wire.AppendUint(b, s.away.counted), s.away.counts, func(c cycleCounts, b []byte) []byte { return wire.AppendUint(c.append(b), c.each) })
 	}
+	if s.net.KeepsReprieves() {
+		b = s.away.reprieves.append(b)
+	}
 	if t := s.settling; t != nil {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, t.mandates), t.disturbed), t.madeUp)
 		b = t.sweep.append(t.owed.lastDay.append(t.owed.tries.append(b)))
@@ -356,6 +363,9 @@ func (s *state) readOutages(r *wire.Reader) {
 				each: r.Uint(),
 			}
 		})
+	}
+	if s.net.KeepsReprieves() {
+		s.away.reprieves = readReprieves(r)
 	}
 	if t := s.settling; t != nil {
 		t.mandates = r.UpTo(s.governance.Mandates().Changes())

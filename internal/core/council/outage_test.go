@@ -25,7 +25,7 @@ func makeUpAll(w *story.World) {
 
 func TestALastTryWaitsForTheTimeThatAnOutageTook(t *testing.T) {
 	for away := uint64(1); away <= 3; away++ {
-		w := story.New(t, carry(2))
+		w := story.New(t, versionThree, carry(2))
 		w.Deposit("bob", "GILT", 2)
 		funded, unfunded := w.Trade("ada", "bob", "GILT", 1, 10), w.Trade("cyd", "bob", "GILT", 1, 10)
 		for cycle := uint64(1); cycle <= 3; cycle++ {
@@ -69,7 +69,7 @@ func TestATradeThatMetNoOutageWaitsForNothing(t *testing.T) {
 
 // The trade was meant for the second cycle, and was saved just before the first one's overdue cut.
 func TestATradeThatIsSavedBeforeAnOverdueCutKeepsItsTime(t *testing.T) {
-	w := story.New(t, carry(0))
+	w := story.New(t, versionThree, carry(0))
 	w.Away(2)
 	w.Trade("ada", "bob", "GILT", 1, 10)
 	w.Settle()
@@ -77,7 +77,7 @@ func TestATradeThatIsSavedBeforeAnOverdueCutKeepsItsTime(t *testing.T) {
 }
 
 func TestWhatAnOutagePushesPastTheLastCutStillCounts(t *testing.T) {
-	w := exchange(t, carry(1))
+	w := exchange(t, versionThree, carry(1))
 	held, sale := w.DatedTrade(mayHold, "ada", "bob", "GILT", 1, 10), w.Trade("ada", "cyd", "GILT", 5, 50)
 	w.Modify(held, buyer, hold)
 	w.Settle()
@@ -91,7 +91,7 @@ func TestWhatAnOutagePushesPastTheLastCutStillCounts(t *testing.T) {
 }
 
 func TestWordOfAnOutageStopsAnAttemptThatIsUnderWay(t *testing.T) {
-	w := story.New(t, carry(0))
+	w := story.New(t, versionThree, carry(0))
 	o := w.Trade("ada", "bob", "GILT", 1, 10)
 	w.Cut()
 	w.Exchange()
@@ -150,7 +150,7 @@ func TestALateCycleWithoutPlacesWaitsForFunding(t *testing.T) {
 
 // The network is so slow that its late cycles count, and each has a trade on its last try.
 func TestABacklogThatHasHadItsTimeAbortsNothing(t *testing.T) {
-	w := story.New(t, carry(0))
+	w := story.New(t, versionThree, carry(0))
 	for range 30 {
 		w.Trade("ada", "bob", "GILT", 1, 10)
 		w.Cut()
@@ -199,7 +199,7 @@ func TestAShortTradeThatAnOutageSparesCostsNoOtherItsLastDay(t *testing.T) {
 
 // The first cut is held into the third cycle's time, in which the trade is sent.
 func TestATradeThatIsSavedLongAfterItsCutOffHasItsOwnCyclesTries(t *testing.T) {
-	w := story.New(t, carry(3))
+	w := story.New(t, versionThree, carry(3))
 	w.Away(3)
 	w.Trade("ada", "bob", "GILT", 1, 10)
 	for range 4 {

@@ -8,7 +8,7 @@ import (
 
 // No last day moves, so what an outage holds up must reach the log before that day's cycles are cut: a release, a covering purchase,
 // or a venue's trades, which need the room of the cycles that were missed. So from version 3 the authorities let those cuts wait.
-// So does the cut of a last try, for the time that is owed to it. To the log they are merely late. The cycles keep their cut-offs and their days.
+// So does the cut of a last try that has had no reprieve, for the time that is owed to it. To the log they are merely late. The cycles keep their cut-offs and their days.
 
 const (
 	// backlogWait is how long a venue has to begin sending what an outage has held up.

@@ -145,7 +145,7 @@ func (c *checker) overran(index int) bool {
 	return max(y.appliedMs[titleNet], y.appliedMs[reserve]) > y.cutoffMs+float64(c.cycleMs)
 }
 
-// countTries gives each cycle its firstTry. A late cycle need not count as a try, and every other does.
+// countTries gives each cycle its firstTry. A cycle that is late or disturbed need not count as a try, and every other does.
 func (c *checker) countTries() {
 	var timely []int64
 	for i := range c.cycles {
@@ -154,7 +154,8 @@ func (c *checker) countTries() {
 		} else {
 			c.cycles[i].firstTry = min(c.base, c.number(i)-int64(c.w.CarryCycles))
 		}
-		if !c.overran(i-1) && !c.overran(i) {
+		disturbed := c.cycles[i].commit != nil && c.cycles[i].commit.Disturbed
+		if !c.overran(i-1) && !c.overran(i) && !disturbed {
 			timely = append(timely, c.number(i))
 		}
 	}

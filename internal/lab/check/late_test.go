@@ -26,6 +26,17 @@ func TestOnlyALateCycleNeedNotCountAsATry(t *testing.T) {
 	}
 }
 
+func TestADisturbedCycleNeedNotCountAsATry(t *testing.T) {
+	more := edit{"r/attempts.csv", "", "4,1,ee,commit,0,4000,commit,4040,commit,4041\n"}
+	for rejectedIn, passes := range map[string]bool{"2": true, "3": true, "4": false} {
+		report := checkStory(t, Options{}, more, edit{"r/outcomes.csv", "rejected,2", "rejected," + rejectedIn},
+			edit{"r/attempts.csv", "reserve_ms\n", "reserve_ms,disturbed\n"}, edit{"r/attempts.csv", "commit,2041", "commit,2041,yes"})
+		if report.Passed != passes {
+			t.Errorf("rejected in cycle %s:\n%s", rejectedIn, report)
+		}
+	}
+}
+
 // The record does not say when the cycle before its first became final.
 func TestTheFirstCycleMayBeLateOnlyAfterAFault(t *testing.T) {
 	for _, faults := range []bool{false, true} {

@@ -79,7 +79,7 @@ func (r *replay) awaitSettlement(ctx context.Context) error {
 				return err
 			} else if cycle.Carried == 0 {
 				break
-			} else if cycle.Late {
+			} else if cycle.Late || cycle.Disturbed {
 				last++
 			}
 		}
@@ -303,7 +303,7 @@ func (r *replay) collectAttempts(ctx context.Context, rec *workload.Record) erro
 			rec.Attempts = append(rec.Attempts, workload.Attempt{
 				Cycle: int64(i + 1), Attempt: int(a.Attempt), Digest: hex.EncodeToString(a.Digest[:]),
 				Verdict: verdictOf(a.Verdict), Legs: int(a.Legs), CutoffMs: float64(int64(i+1) * r.w.CycleMs),
-				TitleNet: heard[protocol.TitleNet][a.Digest], Reserve: heard[protocol.ReserveLedger][a.Digest],
+				TitleNet: heard[protocol.TitleNet][a.Digest], Reserve: heard[protocol.ReserveLedger][a.Digest], Disturbed: cycle.Disturbed,
 			})
 		}
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 
 	"korvane.example/korvane/internal/storage/disk"
@@ -134,6 +135,8 @@ type Attempt struct {
 	Legs              int
 	CutoffMs          float64
 	TitleNet, Reserve Applied
+	// Disturbed says that the service called the cycle so.
+	Disturbed bool
 }
 
 // A BoundCycle is one line of netting.csv: a cycle that said that netting's budget bound.
@@ -164,7 +167,7 @@ var (
 	outcomesTable = table{file: "outcomes.csv", columns: []string{"row", "trade_id", "answered_ms", "answer", "outcome", "cycle", "reason"}, long: true}
 	partsTable    = table{file: "parts.csv", columns: []string{"row", "part", "quantity", "cash", "outcome", "cycle", "reason"}, optional: true, long: true}
 	resultsTable  = table{file: "events.csv", columns: []string{"event_id", "sent_ms", "answered_ms", "result"}}
-	attemptsTable = table{file: "attempts.csv", columns: []string{"cycle", "attempt", "digest", "verdict", "legs", "cutoff_ms", "titlenet_verdict", "titlenet_ms", "reserve_verdict", "reserve_ms"}}
+	attemptsTable = table{file: "attempts.csv", columns: []string{"cycle", "attempt", "digest", "verdict", "legs", "cutoff_ms", "titlenet_verdict", "titlenet_ms", "reserve_verdict", "reserve_ms", "disturbed"}, gained: 1}
 	readsTable    = table{file: "reads.csv", columns: []string{"reader", "sent_ms", "answered_ms", "member", "asset", "cycle", "total", "node"}}
 	finalTable    = table{file: "balances.csv", columns: []string{"ledger", "replica", "member", "asset", "available", "locked"}, long: true}
 	boundTable    = table{file: "netting.csv", columns: []string{"cycle", "left_out"}, optional: true}
@@ -191,6 +194,7 @@ func LoadRecord(dir string) (*Record, error) {
 		return Attempt{
 			Cycle: r.number(0), Attempt: int(r.number(1)), Digest: r.text(2), Verdict: verdict(3), Legs: int(r.number(4)), CutoffMs: r.ms(5),
 			TitleNet: Applied{Verdict: verdict(6), Ms: r.msOrNever(7)}, Reserve: Applied{Verdict: verdict(8), Ms: r.msOrNever(9)},
+			Disturbed: choice(r, 10, "", "yes") == 1,
 		}
 	})
 	rec.Reads, errs[3] = readTable(dir, readsTable, func(r *row) Read {
@@ -264,12 +268,6 @@ func (l *line) ending(fate Fate, cycle int64, reason string) {
 func (rec *Record) Save(dir string) error { return saveFolder(dir, rec.write) }
 
 func (rec *Record) write(to sink) error {
-	when := func(happened bool, ms float64) float64 {
-		if !happened {
-			return Never
-		}
-		return ms
-	}
 	return errors.Join(
 		writeTable(to, outcomesTable, rec.Outcomes, func(l *line, o *Outcome) {
 			l.number(int64(o.Row)).text(o.TradeID).ms(when(o.Answer != Unanswered, o.AnsweredMs))
@@ -281,12 +279,7 @@ func (rec *Record) write(to sink) error {
 		writeTable(to, resultsTable, rec.Events, func(l *line, e *EventResult) {
 			l.text(e.ID).ms(e.SentMs).ms(when(e.Result != NoResult, e.AnsweredMs)).text(e.Result.String())
 		}),
-		writeTable(to, attemptsTable, rec.Attempts, func(l *line, a *Attempt) {
-			l.number(a.Cycle).number(int64(a.Attempt)).text(a.Digest).text(a.Verdict.String()).number(int64(a.Legs)).ms(a.CutoffMs)
-			for _, ledger := range []Applied{a.TitleNet, a.Reserve} {
-				l.text(ledger.Verdict.String()).ms(when(ledger.Verdict != NoVerdict, ledger.Ms))
-			}
-		}),
+		rec.writeAttempts(to),
 		writeTable(to, readsTable, rec.Reads, func(l *line, r *Read) {
 			l.text(r.Reader).ms(r.SentMs).ms(r.AnsweredMs).text(r.Member).text(r.Asset).number(r.Cycle).number(r.Total).text(r.Node)
 		}),
@@ -295,6 +288,31 @@ func (rec *Record) write(to sink) error {
 		}),
 		rec.writeBoundCycles(to),
 	)
+}
+
+// when returns the time of something, if it happened.
+func when(happened bool, ms float64) float64 {
+	if !happened {
+		return Never
+	}
+	return ms
+}
+
+// writeAttempts leaves out the last column if no cycle was disturbed.
+func (rec *Record) writeAttempts(to sink) error {
+	t, anyDisturbed := attemptsTable, slices.ContainsFunc(rec.Attempts, func(a Attempt) bool { return a.Disturbed })
+	if !anyDisturbed {
+		t.columns = t.columns[:len(t.columns)-t.gained]
+	}
+	return writeTable(to, t, rec.Attempts, func(l *line, a *Attempt) {
+		l.number(a.Cycle).number(int64(a.Attempt)).text(a.Digest).text(a.Verdict.String()).number(int64(a.Legs)).ms(a.CutoffMs)
+		for _, ledger := range []Applied{a.TitleNet, a.Reserve} {
+			l.text(ledger.Verdict.String()).ms(when(ledger.Verdict != NoVerdict, ledger.Ms))
+		}
+		if anyDisturbed {
+			l.text(map[bool]string{true: "yes"}[a.Disturbed])
+		}
+	})
 }
 
 // writeBoundCycles leaves no file if there is nothing to say, so that an ordinary record has only the format's files.

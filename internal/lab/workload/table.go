@@ -22,6 +22,8 @@ type table struct {
 	file     string
 	columns  []string
 	optional bool
+	// gained is how many of the last columns a file or a line may lack. They then read as empty.
+	gained int
 	// long says that the file may have millions of rows, and that these can be parsed in any order.
 	long bool
 }
@@ -90,11 +92,12 @@ func readHeader(f *os.File, t table) (r *row, err error) {
 		if at < 0 {
 			at = indexFolded(r.reader.Header, name)
 		}
-		if at < 0 {
+		gained := column >= len(t.columns)-t.gained
+		if at < 0 && !gained {
 			return nil, fmt.Errorf("%s:1: column %s: not in the header", r.path, name)
 		}
 		r.at = append(r.at, at)
-		if at > r.at[r.rightmost] {
+		if at > r.at[r.rightmost] && !gained {
 			r.rightmost = column
 		}
 	}
@@ -142,7 +145,12 @@ func (r *row) fail(column int, format string, args ...any) {
 }
 
 // text shares memory with the whole line, so what is kept should be cloned or come from name.
-func (r *row) text(column int) string { return r.fields[r.at[column]] }
+func (r *row) text(column int) string {
+	if r.at[column] < 0 || r.at[column] >= len(r.fields) {
+		return ""
+	}
+	return r.fields[r.at[column]]
+}
 
 // word is text for a number or a keyword, of which spaces can be no part.
 func (r *row) word(column int) string { return textfile.Trim(r.text(column)) }

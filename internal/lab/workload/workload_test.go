@@ -150,9 +150,9 @@ func sampleRecord() *Record {
 		},
 		Events: []EventResult{{"e1", 6, 15, EventApplied}},
 		Attempts: []Attempt{
-			{7, 1, "aa", Abort, 4, 1000, Applied{Abort, 1010}, Applied{NoVerdict, Never}},
-			{7, 2, "bb", Commit, 4, 1000, Applied{Commit, 1040}, Applied{Commit, 1030}},
-			{8, 1, "cc", Commit, 4, 2000, Applied{Commit, 2010}, Applied{Commit, 2090}},
+			{7, 1, "aa", Abort, 4, 1000, Applied{Abort, 1010}, Applied{NoVerdict, Never}, true},
+			{7, 2, "bb", Commit, 4, 1000, Applied{Commit, 1040}, Applied{Commit, 1030}, true},
+			{8, 1, "cc", Commit, 4, 2000, Applied{Commit, 2010}, Applied{Commit, 2090}, false},
 		},
 		Reads:    []Read{{"0", 1, 2.5, "A", "CASH", 6, 100, "reserve/1"}},
 		Balances: []FinalBalance{{ReserveLedger, 2, "A", "CASH", 63, 7}},

@@ -148,17 +148,27 @@ func (v *outageVotes) lastCut(net *protocol.Network, stakes council.Stakes, roun
 		return v.uptime.lost(intakeOnly, now, opened, cutoff) > 0 && v.uptime.served(intakeOnly, now, opened) < owed.Length(net)+fundingSlack &&
 			v.uptime.served(intakeOnly, now, cutoff)+v.earlier.cut.of(cycle) < min(longest, cmp.Or(v.node.FundingWait, longest))
 	}
+	lostSinceOpening := func(s scope, cycle uint64) time.Duration {
+		return v.uptime.lost(s, now, net.Opened(cycle).Add(ahead), now.node)
+	}
+	// From version 4, what less than a cycle's outage has held up can go in the next cycle, unless that is of another day.
+	forRows := func(cycle uint64) bool {
+		span := council.Span{First: cycle, Last: cycle}
+		pressing := !net.Reprieves() || net.Day(cycle+1) > net.Day(cycle) || lostSinceOpening(intakeOnly, cycle) >= span.Length(net)
+		return pressing && waits(cycle, span, stakes.CutWait(net, cycle, due))
+	}
 	// A revocation that the council's absence has held up must reach the log before the backlog is netted, since it ends the allowance.
+	// An absence that was shorter than the wait is not worth it.
 	forRevocations := func(cycle uint64) bool {
 		wait, cutoff := stakes.RevocationWait(net, cycle), net.Cutoff(cycle).Add(ahead)
-		return wait > 0 && v.uptime.lost(councilOnly, now, cutoff.Add(-wait), now.node) > 0 &&
+		return wait > 0 && v.uptime.lost(councilOnly, now, cutoff.Add(-wait), now.node) > 0 && lostSinceOpening(councilOnly, cycle) >= wait &&
 			v.uptime.served(councilOnly, now, cutoff)+v.earlier.cut.of(cycle) < min(wait, cmp.Or(v.node.FundingWait, wait))
 	}
 	// Once the next cycle is due too, this one is late, and uses up no try.
 	tries := v.absence.Took(stakes.FirstTry, uint64(net.CarryCycles))
-	forTries := due == closed+1 && tries != (council.Span{}) && waits(due, tries, tries.Length(net))
+	forTries := due == closed+1 && !v.absence.Reprieved(net, stakes.FirstTry) && tries != (council.Span{}) && waits(due, tries, tries.Length(net))
 	for cycle := seen + 1; cycle <= upTo; cycle++ {
-		if !forTries && !forRevocations(cycle) && !waits(cycle, council.Span{First: cycle, Last: cycle}, stakes.CutWait(net, cycle, due)) {
+		if !forTries && !forRevocations(cycle) && !forRows(cycle) {
 			continue
 		}
 		if cycle > v.heldUpTo {

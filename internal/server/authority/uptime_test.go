@@ -61,7 +61,7 @@ func TestEachShardNeedsAQuorumOfItsOwn(t *testing.T) {
 	}
 }
 
-// Cycles last a minute, and the hundredth is the day's last. Each outage ends 10 s into a cycle.
+// Cycles last a minute, and the hundredth is the day's last. Each outage ends 10 s into a cycle, or has the cut-off in its middle.
 func TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp(t *testing.T) {
 	const s = time.Second
 	authorities, ledger := []protocol.NodeID{0, 1, 2}, []protocol.NodeID{protocol.TitleNet.Node(0), protocol.TitleNet.Node(1)}
@@ -82,13 +82,15 @@ func TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp(t *testing.T) {
 		"briefly":                                       {quiet, authorities, 99, 600 * s, 10 * s, 0},
 		"unless a trade's last day is ending":           {pressed, authorities, 99, 600 * s, 60 * s, 0},
 		"at other times it waits only for revocations":  {pressed, authorities, 20, 30 * s, 10 * s, 0},
+		"and not after a blip":                          {pressed, authorities, 20, 9 * s, 0, 0},
+		"even near the end of the day":                  {pressed, authorities, 99, 9 * s, 0, 0},
 		"which a ledger does not hold up":               {pressed, ledger, 20, 600 * s, 0, 0},
 	} {
 		p := newPulsing()
 		p.now = protocol.Date(20300103).Midnight().Add(-100*time.Minute - s)
 		net, v := cast.New(func(g *protocol.Genesis) { g.Origin, g.CycleMS = p.now.UnixMilli(), 60_000 }).Net, p.votes()
 		v.anyMandate, v.heard = c.stakes.AnyMandate, func(protocol.Claim) int { return c.others }
-		p.now = net.Cutoff(c.cycle).Add(10*s - c.outage - time.Minute)
+		p.now = net.Cutoff(c.cycle).Add(min(10*s, c.outage/2) - c.outage - time.Minute)
 		p.pass(time.Minute)
 		closed := net.Due(p.now)
 		p.pass(c.outage, c.silent...)
@@ -104,10 +106,14 @@ func TestACutNearTheEndOfADayWaitsForWhatAnOutageHasHeldUp(t *testing.T) {
 }
 
 // The outage ends before the cut-off. A release that is sent in the time that it took must still count.
+// From version 4 the trade gets another try for that.
 func TestTheCutOfALastTryWaitsForTheTimeThatIsOwed(t *testing.T) {
-	for carry, want := range []time.Duration{32 * time.Second, 0} {
+	for _, c := range []struct {
+		version, carry int
+		want           time.Duration
+	}{{3, 0, 32 * time.Second}, {3, 1, 0}, {4, 0, 0}} {
 		p := newPulsing()
-		w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.CarryCycles = 60_000, carry })
+		w := story.New(t, func(g *protocol.Genesis) { g.Version, g.CycleMS, g.CarryCycles = c.version, 60_000, c.carry })
 		w.Trade("ada", "bob", "GILT", 1, 10)
 		w.Away(1)
 		v := p.votes()
@@ -118,7 +124,7 @@ func TestTheCutOfALastTryWaitsForTheTimeThatIsOwed(t *testing.T) {
 		for v.lastCut(w.Net, w.Stakes(), 0, 0, w.Net.Due(p.now), 0) == 0 {
 			p.pass(replica.PulsePeriod)
 		}
-		story.Want(t, "the wait", p.now.Sub(w.Net.Cutoff(1)), want)
+		story.Want(t, "the wait", p.now.Sub(w.Net.Cutoff(1)), c.want)
 	}
 }
 

@@ -77,7 +77,7 @@ func TestABacklogSparesNoTradeOfADefaulter(t *testing.T) {
 		w.Deposit("cyd", "BUND", 1)
 		w.Trade("dee", "cyd", "BUND", 1, 50)
 		sale := w.Trade(buyer, "dee", "BUND", 1, 1)
-		settleCycles(w, 2)
+		settleCycles(w, 1+2) // The first is a reprieve, for everybody.
 		story.Want(t, "the end of a sale to "+buyer, w.Status(sale).Reason, protocol.Shortfall)
 	}
 }

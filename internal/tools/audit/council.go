@@ -395,7 +395,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		judgedIn = max(judgedIn, c.tries.lastCommit[1]+1)
 	}
 	if err := cmp.Or(
-		c.tries.begin(c.dates.rules, c.cycle, a.closed, told.Late),
+		c.tries.begin(c.dates.rules, c.cycle, a.closed, told.Late, told.Disturbed),
 		c.outages.begin(c.dates.rules, c.cycle, c.carried, told.Late, told.Disturbed, c.limits.anyMissed),
 	); err != nil {
 		return err
@@ -560,7 +560,13 @@ func (c *councilAudit) checkOutages(d *due, status outcome.Status, behind bool) 
 	if !c.dates.rules.MeasuresOutages() {
 		return c.limits.queue(c.Network(), d, status)
 	}
-	err := cmp.Or(c.outages.checkFunding(d, status), c.outages.checkKeptRoom(d, status, &c.dates))
+	var err error
+	if !c.dates.rules.Reprieves() || !c.tries.hadAll(d) {
+		err = c.outages.checkFunding(d, status)
+	}
+	if !c.dates.rules.Reprieves() {
+		err = cmp.Or(err, c.outages.checkKeptRoom(d, status, &c.dates))
+	}
 	if c.dates.rules.GrantsAllowances() && !d.queued {
 		if status.Queued() {
 			return errors.New("is queued, which nothing new is from version 4")

@@ -19,7 +19,7 @@ func passedAudit(t *testing.T, w *story.World) (settled, rejected uint64) {
 
 // Late cycles spare the trade until its outage is long past. Word of another comes in the block that rejects it.
 func TestAHistoryWithANewOutageInTheBlockOfACommitPasses(t *testing.T) {
-	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 })
+	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 }, versionThree)
 	w.Trade("ada", "bob", "GILT", 1, 10)
 	w.Away(1)
 	w.Cut()
@@ -36,9 +36,30 @@ func TestAHistoryWithANewOutageInTheBlockOfACommitPasses(t *testing.T) {
 	story.Want(t, "rejected", rejected, 1)
 }
 
+// The service is away in every cycle. A total of 16 has places for only some of the trades, and the others wait for funding.
+func TestAHistoryWithReprievesPasses(t *testing.T) {
+	for _, total := range []int64{1000, 16} {
+		w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles, g.ObligationTotal, g.Shards = 1, total, 1 })
+		for cycle := uint64(1); cycle <= 14; cycle++ {
+			for i := 0; i < 3 && cycle <= 6; i++ {
+				w.Trade("ada", "bob", "GILT", 1, 10)
+			}
+			w.Away(cycle)
+			w.Settle()
+			passedAudit(t, w)
+			if owed, _ := w.Council.Owed(); len(owed) > 0 {
+				w.MakeUp()
+				w.Run()
+			}
+		}
+		_, rejected := passedAudit(t, w)
+		story.Want(t, "rejected", rejected, 18)
+	}
+}
+
 // Today has eleven cycles.
 func TestAHistoryWithAnOutageToTheEndOfADayPasses(t *testing.T) {
-	w := withVenue(t, func(g *protocol.Genesis) { g.CycleMS = time.Hour.Milliseconds() })
+	w := withVenue(t, func(g *protocol.Genesis) { g.CycleMS = time.Hour.Milliseconds() }, versionThree)
 	w.VenueTrade("XAMS", "ada", "bob", "BUND", 1, 10)
 	w.Away(11)
 	w.Settle()

@@ -48,6 +48,15 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is rejected without the time to fund that an outage took": {
 			{"../../core/council/outage.go", "if s.madeUp || ", "if true || "},
 		},
+		"is rejected without the time to fund": {
+			{"../../core/council/late.go", "crowded = true", ""},
+		},
+		"is rejected before its last": {
+			{"../../core/council/reprieve.go", "r.latest[0] + 1", "r.latest[1] + 1"},
+		},
+		"is carried beyond its last": {
+			{"../../core/council/reprieve.go", "r.latest[0] + 1", "0"},
+		},
 		"keeps its room at the end of a day": {
 			{"../../core/council/outage.go", "if endsDay && ", "if endsDay && false && "},
 		},
@@ -162,7 +171,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithABacklogThatShrinksSlowlyPasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithAllowancesPasses|TestAHistoryWithDrawsThatStayOpenPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithReprievesPasses|TestAHistoryWithABacklogThatShrinksSlowlyPasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithAllowancesPasses|TestAHistoryWithDrawsThatStayOpenPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -24,6 +24,8 @@ type tryBook struct {
 	growth int64
 
 	late bool
+	// reprieve says that the cycle is disturbed and not late, under rules by which it then spares.
+	reprieve bool
 	// awaiting has the shortfalls that the cycle spares though it is not late. If it is unsure, that goes by an outage of version 2.
 	awaiting awaiting
 	unsure   bool
@@ -31,19 +33,19 @@ type tryBook struct {
 	stalled bool
 	carry   uint64
 	room    protocol.Division
-	// failed counts the cycle's undated failures, and crowded says that the last cycle was late, and had too many to spare them all.
+	// failed counts the cycle's undated failures, and crowded says that the last cycle spared, and had too many to spare them all.
 	failed  int64
 	crowded bool
-	// unspared says that an obligation is rejected for a try in this late cycle.
+	// unspared says that an obligation is rejected for a try in this cycle, which should spare it.
 	unspared bool
 }
 
 // tries counts the cycles in which an undated obligation has failed before: all of them, those
-// that were timely, and those that were late and may have had no place for it.
-type tries struct{ all, timely, crowded uint32 }
+// that did not spare it, and those that did unless they had no place for it. It also counts the reprieves that it has met.
+type tries struct{ all, timely, crowded, reprieves uint32 }
 
-// begin turns to a cycle that is committed, given the last that had been cut at its last attempt, and the council's word on its lateness.
-func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, late bool) error {
+// begin turns to a cycle that is committed, given the last that had been cut at its last attempt, and the council's word on it.
+func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, late, disturbed bool) error {
 	must := rules.SparesLateCycles() && (b.lastCommit[0] >= cycle || closedAtAttempt > cycle)
 	may := rules.SparesLateCycles() && (b.lastCommit[1] >= cycle || b.block[1] > cycle)
 	must = must && b.slow < slowRun
@@ -58,11 +60,12 @@ func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, 
 		b.slow = 0
 	}
 	b.growth = max(b.growth, 0)
-	b.crowded = (b.late || len(b.awaiting.awaited) > 0) && b.failed > b.room.Common
+	b.crowded = (b.late || b.reprieve || len(b.awaiting.awaited) > 0) && b.failed > b.room.Common
 	b.awaiting = awaiting{}
 	b.failed = 0
 	b.unspared = false
 	b.late = late
+	b.reprieve = rules.Reprieves() && disturbed && !late
 	b.carry = uint64(rules.CarryCycles)
 	b.room = protocol.Divide(rules.ObligationTotal, len(rules.Members), 1)
 	b.lastCommit = b.block
@@ -83,19 +86,23 @@ func failedForGood(status outcome.Status) bool {
 // take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.
 func (b *tryBook) take(d *due, status outcome.Status) error {
 	rejected := failedForGood(status)
+	t := &d.tries
+	if b.reprieve {
+		t.reprieves++
+	}
 	if d.timing.Dated() || status.Queued() || !rejected && status.State != outcome.Carried {
 		return nil
 	}
-	t := &d.tries
 	if b.crowded && t.all > 0 {
 		t.crowded++
 	}
 	b.failed++
 	t.all++
-	spares := b.late || b.awaiting.has(d, status) && (d.venue == 0 || !b.stalled)
+	certain := b.late || b.reprieve && t.reprieves <= protocol.MaxReprieves
+	spares := certain || b.awaiting.has(d, status) && (d.venue == 0 || !b.stalled)
 	if !spares {
 		t.timely++
-	} else if !b.late && b.unsure {
+	} else if !certain && b.unsure {
 		t.crowded++
 	}
 	switch counted := uint64(t.timely + t.crowded); {
@@ -110,7 +117,10 @@ func (b *tryBook) take(d *due, status outcome.Status) error {
 	return nil
 }
 
-// close checks that a late cycle has counted as a try only if its places can have run out.
+// hadAll reports whether an undated obligation has had every try, without those in the cycles that should spare it.
+func (b *tryBook) hadAll(d *due) bool { return !d.timing.Dated() && uint64(d.tries.timely) > b.carry }
+
+// close checks that a cycle which spares has counted as a try only if its places can have run out.
 func (b *tryBook) close() error {
 	if b.unspared && b.failed <= b.room.Common {
 		return errors.New("an obligation is rejected for its try in a cycle which had cause and room to spare it")

@@ -60,6 +60,34 @@ func TestRandomOutagesAreLateOnlyAsAClientSeesThem(t *testing.T) {
 	}
 }
 
+// Word of an outage comes at any step too, before and after the switch to reprieves.
+func TestRandomReprievesPassTheAudit(t *testing.T) {
+	for seed := range *outageSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			dice := rand.New(rand.NewPCG(seed, 2))
+			w := story.New(t, func(g *protocol.Genesis) {
+				g.CarryCycles, g.ObligationTotal, g.Version = dice.IntN(3), []int64{16, 40, 1000}[dice.IntN(3)], 3+int(seed%2)
+			})
+			var trades []protocol.Obligation
+			for range 400 {
+				owed, _ := w.Council.Owed()
+				switch n := dice.IntN(100); {
+				case n < 4:
+					w.Away(w.Council.Closed() + 1 + dice.Uint64N(2))
+				case n < 30 && len(owed) > 0:
+					w.MakeUp()
+				case n < 6 && w.Council.Network().ProtocolVersion() == 3 && len(trades) > 5:
+					w.Enact(protocol.SetVersion{Version: 4})
+				default:
+					trades = disturb(w, dice, trades)
+				}
+			}
+			passedAudit(t, w)
+		})
+	}
+}
+
 // disturb takes one random step, and returns the trades that have been saved so far.
 func disturb(w *story.World, dice *rand.Rand, trades []protocol.Obligation) []protocol.Obligation {
 	members := []string{"ada", "bob", "cyd", "dee", "eve"}
