@@ -471,6 +471,6 @@ Reads are no longer held as a flood, but [rationed](../123-the-readers-share.md)
 The tests of unread responses give their scheduler so many cores that no call waits for its ration. Neither change has had a second reader.
 [One more try](../120-one-more-try.md) replaced the wait for funding in version 4. These changes have had no second reader:
 
-- Pinned to version 3, with new ones for version 4 in `reprieve_test.go`: six tests of waits in `council/outage_test.go`, two histories in `audit/outages_test.go`, and `TestTheCutOfALastTryWaitsForTheTimeThatIsOwed`.
-- `TestABacklogSparesNoTradeOfADefaulter`, the many days' books, `korvane check` and the independent judge count the extra try. The judge counts it exactly, and no longer excuses an abort by an earlier cycle's outage.
+- Pinned to version 3, with new ones for version 4 in `reprieve_test.go`: six tests of waits in `council/outage_test.go`, two histories in `audit/outages_test.go`, `TestTheCutOfALastTryWaitsForTheTimeThatIsOwed`, and the last try in `TestAThirdAttemptCommitsThoughNodesAreKilledOnTheWay`.
+- `TestABacklogSparesNoTradeOfADefaulter`, the many days' books, the governance tests' `timelyFrom`, `korvane check` and the independent judge count the extra try. The judge counts it exactly, and no longer excuses an abort by an earlier cycle's outage.
 - The scene of dusk expects a revocation to beat a thief only after an outage that is as long as the wait for it.

@@ -52,7 +52,7 @@ func (s *story) leaders() (leaders nodes) {
 func TestAThirdAttemptCommitsThoughNodesAreKilledOnTheWay(t *testing.T) {
 	t.Parallel()
 	t.Run("on a last try in version 2", func(t *testing.T) { thirdAttempt(t, 2, 0, client.Rejected) })
-	t.Run("on a last try", func(t *testing.T) { thirdAttempt(t, protocol.Version, 0, client.Rejected) })
+	t.Run("on a last try in version 3", func(t *testing.T) { thirdAttempt(t, 3, 0, client.Rejected) })
 	t.Run("on a first try", func(t *testing.T) { thirdAttempt(t, protocol.Version, 1, client.Carried) })
 }
 

@@ -186,10 +186,10 @@ func (c *cluster) timelyFrom(number uint64) uint64 {
 	c.Helper()
 	c.until(func() bool {
 		cycle := c.cycle(number)
-		if cycle.Late {
+		if cycle.Late || cycle.Disturbed {
 			number++
 		}
-		return cycle.State == client.Committed && !cycle.Late
+		return cycle.State == client.Committed && !cycle.Late && !cycle.Disturbed
 	})
 	return number
 }
