@@ -169,6 +169,9 @@ func (n *Network) TakesSpeltRows() bool { return n.ProtocolVersion() >= 4 }
 // SendsFragments reports whether each signer of a long instruction or receipt sends a fragment of it unasked. Earlier releases would drop that. Nothing replicated depends on it.
 func (n *Network) SendsFragments() bool { return n.ProtocolVersion() >= 4 }
 
+// ExplainsPulses reports whether a pulse says why its node does not work, and how late the next may be. Nothing replicated depends on that.
+func (n *Network) ExplainsPulses() bool { return n.ProtocolVersion() >= 4 }
+
 // Reprieves reports whether a cycle that an outage disturbs spares what fails in it, as a late one does, and so need not wait for members to fund.
 func (n *Network) Reprieves() bool { return n.ProtocolVersion() >= 4 }
 

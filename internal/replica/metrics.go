@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/vfs"
@@ -18,6 +20,9 @@ func (n *Node) export() {
 	n.forwarders.export()
 	if n.mirror == nil {
 		n.exportSettlement()
+		m.Gauge("patience_seconds", "For how long this node's log may stand still before it counts as away. Load raises it from 1 to 10.", func() float64 {
+			return time.Duration(n.patience.Load()).Seconds()
+		})
 	}
 	m.Gauge("log_height", "The last block of the group's log that is synced here.", func() float64 {
 		height, _, _ := n.Followers.Progress()

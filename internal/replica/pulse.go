@@ -14,7 +14,7 @@ import (
 const (
 	// PulsePeriod is how often each node sends a pulse.
 	PulsePeriod = 500 * time.Millisecond
-	// ShortestOutage is for how long a node must be silent, or its log stand still, before it counts as away.
+	// ShortestOutage is for how long a node must be silent, or its log stand still, before it counts as away. A [strain] lengthens that.
 	ShortestOutage = time.Second
 	// stalledPulses is how many pulses tell of a log that has stood still. That many leave a gap which no authority overlooks.
 	stalledPulses = int(ShortestOutage / PulsePeriod)
@@ -23,10 +23,31 @@ const (
 // A Pulse is what every node keeps telling the authorities. They measure outages by it, and check their clocks against the ledgers'.
 type Pulse struct {
 	Time time.Time
-	// Working says that the node is ready, hears a quorum of its group, and has a log that orders what it is given.
-	Working bool
+	// Trouble says why the node does not work, if it does not.
+	Trouble Trouble
+	// Holds is for how long the node may now be silent and still work. Less than [ShortestOutage] stands for that.
+	Holds time.Duration
 	// Unserved has the shards for which an authority has no process that can store and answer rows.
 	Unserved ShardSet
+}
+
+// A Trouble is a reason for which a node counts as absent.
+type Trouble uint8
+
+// These numbers are sent in pulses.
+const (
+	NoTrouble Trouble = iota
+	// UntoldTrouble is any that a node has before version 4.
+	UntoldTrouble
+	NotReady
+	NoQuorum
+	LogStill
+	troubles
+)
+
+// String returns the word for it in logs and metrics.
+func (t Trouble) String() string {
+	return [troubles]string{"none", "not_working", "not_ready", "no_quorum", "log_still"}[t]
 }
 
 // A ShardSet has a bit for each shard.
@@ -53,16 +74,26 @@ func readShardSet(r *wire.Reader) (s ShardSet) {
 	return s
 }
 
-func (p Pulse) encode() []byte {
-	return p.Unserved.Append(wire.AppendBool(wire.AppendInt(nil, p.Time.UnixMilli()), p.Working))
+// encode leaves out the end unless all nodes can read it.
+func (p Pulse) encode(whole bool) []byte {
+	b := p.Unserved.Append(wire.AppendBool(wire.AppendInt(nil, p.Time.UnixMilli()), p.Trouble == NoTrouble))
+	if whole {
+		b = wire.AppendUint(wire.AppendUint(b, p.Trouble), uint64(p.Holds.Milliseconds()))
+	}
+	return b
 }
 
-func readPulse(r *wire.Reader) Pulse {
-	return Pulse{
-		Time:     time.UnixMilli(r.Int()),
-		Working:  r.Bool(),
-		Unserved: readShardSet(r),
+func readPulse(r *wire.Reader) (p Pulse) {
+	p.Time = time.UnixMilli(r.Int())
+	if working := r.Bool(); !working {
+		p.Trouble = UntoldTrouble
 	}
+	p.Unserved = readShardSet(r)
+	if r.Len() > 0 {
+		p.Trouble = Trouble(r.UpTo(uint64(troubles - 1)))
+		p.Holds = time.Duration(r.UpTo(uint64(LongestPatience.Milliseconds()))) * time.Millisecond
+	}
+	return p
 }
 
 // OnPulse has an authority hear all pulses, with its own. Call it before the node runs.
@@ -81,7 +112,7 @@ func (n *Node) OnPulse(hear func(from protocol.NodeID, p Pulse)) {
 	})
 }
 
-// A stallWatch notices that a log has entries to order, and orders none.
+// A stallWatch notices that a log has entries to order, and orders none for longer than its strain explains.
 type stallWatch struct {
 	// height is the log's, and told what it was at the last pulse which said that it works.
 	height, told uint64
@@ -90,18 +121,25 @@ type stallWatch struct {
 	// owed is one more than the pulses that must still tell of a stall, until one has said that the log works again.
 	owed    int
 	stalled bool
+	strain  strain
 }
 
 func (w *stallWatch) observe(now time.Time, height uint64, waiting bool) {
 	if height != w.height || !waiting {
+		w.strain.note(now, now.Sub(w.moved))
 		w.height = height
 		w.moved = now
 	}
 	was := w.stalled
-	w.stalled = now.Sub(w.moved) >= ShortestOutage
+	still := now.Sub(w.moved)
+	w.stalled = still >= ShortestOutage && still >= w.patience(now)
 	if w.stalled && !was && w.owed == 0 {
 		w.owed = stalledPulses + 1
 	}
+}
+
+func (w *stallWatch) patience(now time.Time) time.Duration {
+	return w.strain.patience(now, progressMemory)
 }
 
 // pulse reports whether the next pulse may say that the log works. One does after each stall has ended, even if
@@ -155,7 +193,7 @@ func (n *Node) TellServed(served func() ShardSet) {
 	n.Go(func(ctx context.Context) error {
 		for idle.Beat(ctx, RetryInterval) == nil {
 			switch {
-			case n.Fetcher.Blobs.Stalled() > PulsePeriod:
+			case n.Fetcher.Blobs.Stalled() > max(ShortestOutage, time.Duration(n.patience.Load()))-PulsePeriod: // A disk that slows the log slows blobs too.
 			case n.mirror == nil:
 				n.shardWatch.hear(time.Now(), served())
 			default:
@@ -166,21 +204,61 @@ func (n *Node) TellServed(served func() ShardSet) {
 	})
 }
 
+// A pulser works out what a node's pulses say of it.
+type pulser struct {
+	log    stallWatch
+	timers strain
+	beat   time.Time
+	// cause is why the log has something to wait for.
+	cause Trouble
+}
+
+func newPulser(now time.Time) *pulser { return &pulser{log: stallWatch{moved: now}, beat: now} }
+
+// observe is called at each beat. A log that grows has its quorum, however late that answers heartbeats.
+func (p *pulser) observe(now time.Time, height uint64, waiting, hearsQuorum bool) {
+	p.timers.note(now, now.Sub(p.beat))
+	p.beat = now
+	p.log.observe(now, height, waiting || !hearsQuorum)
+	switch {
+	case !p.log.stalled:
+	case hearsQuorum:
+		p.cause = LogStill
+	default:
+		p.cause = NoQuorum
+	}
+}
+
+// pulse returns the next, but for its time and its shards.
+func (p *pulser) pulse(ready bool) Pulse {
+	pulse := Pulse{Holds: p.timers.patience(p.beat, timersMemory)}
+	switch works := p.log.pulse(); {
+	case !ready:
+		pulse.Trouble = NotReady
+	case !works:
+		pulse.Trouble = p.cause
+	}
+	return pulse
+}
+
 // sendPulses takes a way to ask whether any entry waits for the log.
 func (n *Node) sendPulses(ctx context.Context, waiting func() bool) error {
-	watch := stallWatch{moved: time.Now()}
+	pulser := newPulser(time.Now())
 	var sent time.Time
 	for idle.Beat(ctx, RetryInterval) == nil {
 		now := time.Now()
-		watch.observe(now, n.Orderer.log.Height(), waiting())
-		n.stalled.Store(watch.stalled)
+		pulser.observe(now, n.Orderer.log.Height(), waiting(), n.hearsQuorum())
+		n.stalled.Store(now.Sub(pulser.log.moved) >= ShortestOutage)
 		if now.Truncate(PulsePeriod).Equal(sent) {
 			continue
 		}
 		sent = now.Truncate(PulsePeriod)
-		p := Pulse{Time: n.Now(), Working: watch.pulse() && n.Ready() && n.hearsQuorum(), Unserved: n.shardWatch.pulse(now)}
+		n.patience.Store(int64(pulser.log.patience(now)))
+		p := pulser.pulse(n.Ready())
+		p.Time = n.Now()
+		p.Unserved = n.shardWatch.pulse(now)
 		for _, id := range n.Peers(protocol.Council) {
-			n.Links.Send(int(id), transport.Urgent, TopicPulse, p.encode())
+			n.Links.Send(int(id), transport.Urgent, TopicPulse, p.encode(n.Net().ExplainsPulses()))
 		}
 		if n.hearPulse != nil {
 			n.hearPulse(n.ID, p)

@@ -59,6 +59,7 @@ type Self struct {
 	ready         atomic.Bool                               // it has passed its signing guard
 	retired       atomic.Bool                               // its seat has gone to other keys
 	stalled       atomic.Bool                               // see LogStalled
+	patience      atomic.Int64                              // for how long its log may now stand still
 	resting       atomic.Bool                               // see Resting
 	mirror        Mirror                                    // nil if it has a log of its own
 	shortLog      func() bool                               // nil unless it has one
@@ -117,7 +118,7 @@ func (s *Self) Ready() bool {
 // A message is then unlikely to have been lost, and nothing urgent waits for one, so the node repeats itself less often.
 func (s *Self) Resting() bool { return s.resting.Load() }
 
-// LogStalled reports whether the node's log has entries to order, and has ordered none for [ShortestOutage].
+// LogStalled reports whether the node's log has entries to order or hears no quorum, and has ordered none for [ShortestOutage].
 func (s *Self) LogStalled() bool { return s.stalled.Load() }
 
 // Now returns the time of day by this node's clock, which does not follow a jump of the host's.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
@@ -52,8 +54,20 @@ type outageVotes struct {
 }
 
 func newOutageVotes(n *replica.Node) *outageVotes {
-	v := &outageVotes{node: n, heard: n.Attester.Heard, uptime: newUptime(n.Net().Shards), founding: n.Orderer.Log().Height() == 0}
+	v := &outageVotes{node: n, heard: n.Attester.Heard, uptime: newUptime(n.ID, n.Net().Shards), founding: n.Orderer.Log().Height() == 0}
 	v.now = func() moment { return moment{node: n.Now(), timers: time.Now()} }
+	absences := n.Monitor.NewCounterVec(prometheus.CounterOpts{
+		Name: "absences_total", Help: "How often a node has been among those for want of which this authority found the service away, and why.",
+	}, []string{"peer", "why"})
+	v.uptime.onAway = func(absent []absentee, halted bool) {
+		var names []string
+		for _, a := range absent {
+			absences.WithLabelValues(a.node.String(), a.why).Inc()
+			names = append(names, a.node.String()+":"+a.why)
+		}
+		n.Log.Info("the service is away", "absent", names, "halted", halted)
+	}
+	v.uptime.onBack = func(lasted time.Duration) { n.Log.Info("the service is back", "after", lasted.Round(time.Millisecond)) }
 	n.OnPulse(func(from protocol.NodeID, p replica.Pulse) { v.uptime.hear(v.now(), from, p) })
 	return v
 }

@@ -66,7 +66,7 @@ func TestNoClockFollowsFasterOnes(t *testing.T) {
 	p := newPulsing()
 	p.pass(time.Second)
 	for id := protocol.NodeID(3); id < protocol.Nodes; id++ {
-		p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(time.Minute), Working: true})
+		p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(time.Minute)})
 	}
 	story.Want(t, "what is taken off its time", p.unwitnessed(p.now, p.now), 0)
 }
@@ -76,7 +76,7 @@ func (p *pulsing) passWithTwoSlow(d time.Duration) {
 	for range d / replica.PulsePeriod {
 		p.pass(replica.PulsePeriod, 3, 4, 5, 6)
 		for _, slow := range []protocol.NodeID{3, 4} {
-			p.hear(p.moment(), slow, replica.Pulse{Time: p.now.Add(-2 * time.Minute), Working: true})
+			p.hear(p.moment(), slow, replica.Pulse{Time: p.now.Add(-2 * time.Minute)})
 		}
 	}
 }
@@ -112,7 +112,7 @@ func TestThreeSlowAuthoritiesTellOfTheirOutage(t *testing.T) {
 	p.wrongBy, p.now = -5*time.Minute, net.Cutoff(7).Add(time.Second)
 	p.pass(time.Second, 0, 1, 2, 5, 6)
 	for id := range protocol.NodeID(3) {
-		p.hear(p.moment(), id, replica.Pulse{Time: p.moment().node, Working: true})
+		p.hear(p.moment(), id, replica.Pulse{Time: p.moment().node})
 	}
 	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 5, 0)), []uint64{8})
 }
@@ -124,7 +124,7 @@ func TestASlowHostHidesNoLateCut(t *testing.T) {
 	p.wrongBy, p.now = -5*time.Minute, net.Cutoff(8).Add(time.Second)
 	p.pass(time.Second, 0, 5, 6, protocol.TitleNet.Node(0), protocol.TitleNet.Node(1))
 	for _, id := range []protocol.NodeID{0, protocol.TitleNet.Node(0)} {
-		p.hear(p.moment(), id, replica.Pulse{Time: p.moment().node, Working: true})
+		p.hear(p.moment(), id, replica.Pulse{Time: p.moment().node})
 	}
 	story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 5, 0)), []uint64{9})
 }
@@ -137,7 +137,7 @@ func TestFastClocksAloneCallNoCutLate(t *testing.T) {
 		p.pass(30 * time.Second)
 		for g, count := range fast {
 			for i := range count {
-				p.hear(p.moment(), protocol.Group(g).Node(i), replica.Pulse{Time: p.now.Add(time.Hour), Working: true})
+				p.hear(p.moment(), protocol.Group(g).Node(i), replica.Pulse{Time: p.now.Add(time.Hour)})
 			}
 		}
 		story.Want(t, "the cycles named", numbersOf(v.leftBehind(net, 0, 0, 0)), []uint64(nil))
@@ -151,9 +151,9 @@ func TestCutsThatWaitForAWitnessCountAsAnOutage(t *testing.T) {
 	p.now = net.Cutoff(5).Add(10 * time.Second)
 	for id := range protocol.NodeID(protocol.Nodes) {
 		if !id.Group().IsLedger() || id.Index() > 1 {
-			p.hear(p.moment(), id, replica.Pulse{Time: p.now, Working: true})
+			p.hear(p.moment(), id, replica.Pulse{Time: p.now})
 		} else if id.Index() == 1 {
-			p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(-270 * time.Second), Working: true})
+			p.hear(p.moment(), id, replica.Pulse{Time: p.now.Add(-270 * time.Second)})
 		}
 	}
 	ahead := p.unwitnessed(p.moment().node, net.Opened(1))
@@ -178,7 +178,9 @@ func TestTheClockOfADeadNodeWitnessesNothing(t *testing.T) {
 	p := newPulsing()
 	p.wrongBy = time.Hour
 	began := p.now
-	hear := func(i int) { p.hear(p.moment(), protocol.TitleNet.Node(i), replica.Pulse{Time: p.moment().node}) }
+	hear := func(i int) {
+		p.hear(p.moment(), protocol.TitleNet.Node(i), replica.Pulse{Time: p.moment().node, Trouble: replica.NotReady})
+	}
 	hear(0)
 	p.pass(time.Minute, protocol.TitleNet.Node(0))
 	hear(1)
@@ -203,7 +205,7 @@ func TestPulsesThatHaveWaitedOutAPauseLengthenNoWait(t *testing.T) {
 	sent := p.now
 	p.now = p.now.Add(time.Minute)
 	for id := range protocol.NodeID(protocol.Nodes) {
-		p.hear(p.moment(), id, replica.Pulse{Time: sent, Working: true})
+		p.hear(p.moment(), id, replica.Pulse{Time: sent})
 	}
 	p.pass(time.Minute)
 	story.Want(t, "by how much a cycle opened late", p.opened(sent, 0).Sub(sent), 0)

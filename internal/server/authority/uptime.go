@@ -58,17 +58,36 @@ type uptime struct {
 	working [protocol.Nodes]moment
 	// serving has, by shard, when each authority last said so and served it.
 	serving [][protocol.Authorities]moment
+	// last has each node's latest pulse, and holds is what this authority's own has said. One that is late reads the others' late too.
+	last  [protocol.Nodes]replica.Pulse
+	holds time.Duration
 	// halted is since when settlement has been, or zero.
 	halted time.Time
 	gaps   [wholeService + 1]gaps
 	// ever says that the service has been there since this process started.
 	ever bool
+	// away says that it was when that was last looked at.
+	away bool
+
+	self protocol.NodeID
+	// onAway is told, under the lock, of the start of each outage. onBack is told of its end.
+	onAway func(absent []absentee, halted bool)
+	onBack func(lasted time.Duration)
 
 	clocks
 }
 
-func newUptime(shards int) *uptime {
-	return &uptime{clocks: clocks{ahead: unheard}, serving: make([][protocol.Authorities]moment, shards)}
+// An absentee is a node for want of which some quorum is lacking.
+type absentee struct {
+	node protocol.NodeID
+	why  string
+}
+
+func newUptime(self protocol.NodeID, shards int) *uptime {
+	return &uptime{
+		self: self, clocks: clocks{ahead: unheard}, serving: make([][protocol.Authorities]moment, shards),
+		onAway: func([]absentee, bool) {}, onBack: func(time.Duration) {},
+	}
 }
 
 // hear takes a node's pulse.
@@ -76,11 +95,16 @@ func (u *uptime) hear(now moment, from protocol.NodeID, p replica.Pulse) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.advance(now)
-	if p.Working {
+	u.last[from] = p
+	if from == u.self {
+		u.holds = p.Holds
+	}
+	working := p.Trouble == replica.NoTrouble
+	if working {
 		u.working[from] = now
 	}
 	for shard := range u.serving {
-		if p.Working && from.Group() == protocol.Council && !p.Unserved.Has(shard) {
+		if working && from.Group() == protocol.Council && !p.Unserved.Has(shard) {
 			u.serving[shard][from.Index()] = now
 		}
 	}
@@ -92,10 +116,16 @@ func (u *uptime) hear(now moment, from protocol.NodeID, p replica.Pulse) {
 func (u *uptime) advance(now moment) {
 	away := !u.halted.IsZero()
 	from := [...]time.Time{councilOnly: now.node, intakeOnly: now.node, wholeService: cmp.Or(u.halted, now.node)}
+	var absent [protocol.Nodes]bool
 	need := func(s scope, said []moment, g protocol.Group) {
-		if since, lacking := lacksQuorum(now, said, g); lacking {
-			from[s] = earlier(from[s], since)
-			away = true
+		missed := u.missed(now, said, g)
+		if len(missed) <= g.Faults() {
+			return
+		}
+		from[s] = earlier(from[s], said[missed[g.Faults()].Index()].node.Add(replica.PulsePeriod))
+		away = true
+		for _, id := range missed {
+			absent[id] = true
 		}
 	}
 	need(councilOnly, u.working[:protocol.Authorities], protocol.Council)
@@ -113,22 +143,47 @@ func (u *uptime) advance(now moment) {
 	if away {
 		u.gaps[wholeService].add(earlier(from[intakeOnly], from[wholeService]), now.node)
 	}
+	switch all := u.gaps[wholeService]; {
+	case !u.ever || away == u.away:
+	case away:
+		u.onAway(u.explain(now, absent), !u.halted.IsZero())
+	default:
+		u.onBack(all[len(all)-1].to.Sub(all[len(all)-1].from))
+	}
+	u.away = away
 	u.ever = u.ever || !away
 }
 
-// lacksQuorum takes when each node of a group last said that it works.
-func lacksQuorum(now moment, said []moment, g protocol.Group) (since time.Time, lacking bool) {
-	var silent []time.Time
-	for _, at := range said {
-		if now.since(at) > replica.ShortestOutage {
-			silent = append(silent, at.node)
+// missed takes when each node of a group last said that it works. It returns those that have not for too long, the longest first.
+// Strain excuses only a pulse that is late, and not one that has come and says otherwise.
+func (u *uptime) missed(now moment, said []moment, g protocol.Group) (missed []protocol.NodeID) {
+	for i, at := range said {
+		id, limit := g.Node(i), replica.ShortestOutage
+		if at == u.told[id] {
+			limit = max(limit, u.last[id].Holds, u.holds)
+		}
+		if now.since(at) > limit {
+			missed = append(missed, id)
 		}
 	}
-	if len(silent) <= g.Faults() {
-		return since, false
+	slices.SortFunc(missed, func(a, b protocol.NodeID) int { return said[a.Index()].node.Compare(said[b.Index()].node) })
+	return missed
+}
+
+// explain says why some nodes are absent.
+func (u *uptime) explain(now moment, absent [protocol.Nodes]bool) (list []absentee) {
+	for id := range protocol.NodeID(protocol.Nodes) {
+		switch last := u.last[id]; {
+		case !absent[id]:
+		case now.since(u.told[id]) > replica.ShortestOutage || last.Trouble == replica.NoTrouble && last.Unserved == (replica.ShardSet{}):
+			list = append(list, absentee{node: id, why: "silent"})
+		case last.Trouble != replica.NoTrouble:
+			list = append(list, absentee{node: id, why: last.Trouble.String()})
+		default:
+			list = append(list, absentee{node: id, why: "shard_unserved"})
+		}
 	}
-	slices.SortFunc(silent, time.Time.Compare)
-	return silent[g.Faults()].Add(replica.PulsePeriod), true
+	return list
 }
 
 func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }

@@ -20,10 +20,12 @@ type pulsing struct {
 	// wrongBy is how far the authority's clock is ahead.
 	wrongBy  time.Duration
 	unserved [protocol.Nodes]replica.ShardSet
+	holds    [protocol.Nodes]time.Duration
+	trouble  [protocol.Nodes]replica.Trouble
 }
 
 func newPulsing() *pulsing {
-	return &pulsing{uptime: newUptime(3), now: time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC)}
+	return &pulsing{uptime: newUptime(6, 3), now: time.Date(2030, 1, 2, 3, 0, 0, 0, time.UTC)}
 }
 
 func (p *pulsing) moment() moment { return moment{node: p.now.Add(p.wrongBy), timers: p.now} }
@@ -33,7 +35,7 @@ func (p *pulsing) pass(d time.Duration, silent ...protocol.NodeID) {
 		p.now = p.now.Add(replica.PulsePeriod)
 		for id := range protocol.NodeID(protocol.Nodes) {
 			if !slices.Contains(silent, id) {
-				p.hear(p.moment(), id, replica.Pulse{Time: p.now, Working: true, Unserved: p.unserved[id]})
+				p.hear(p.moment(), id, replica.Pulse{Time: p.now, Unserved: p.unserved[id], Holds: p.holds[id], Trouble: p.trouble[id]})
 			}
 		}
 	}
@@ -152,6 +154,61 @@ func TestTheServiceIsAwayOnlyWhileAGroupLacksItsQuorum(t *testing.T) {
 	}
 }
 
+// Two replicas are silent for a while, or say that they do not work. The authority that listens is the seventh.
+func TestStrainExcusesOnlyPulsesThatAreLate(t *testing.T) {
+	const s = time.Second
+	one, other := protocol.TitleNet.Node(0), protocol.TitleNet.Node(1)
+	for name, c := range map[string]struct {
+		strained    []protocol.NodeID
+		trouble     replica.Trouble
+		lasts, lost time.Duration
+		why         string
+	}{
+		"they are starved":          {[]protocol.NodeID{one, other}, replica.NoTrouble, 3 * s, 0, ""},
+		"the listener is":           {[]protocol.NodeID{6}, replica.NoTrouble, 3 * s, 0, ""},
+		"only others say they are":  {[]protocol.NodeID{0, 1, protocol.TitleNet.Node(2)}, replica.NoTrouble, 3 * s, 3 * s, "silent"},
+		"they are starved, and die": {[]protocol.NodeID{one, other}, replica.NoTrouble, 6 * s, 6 * s, "silent"},
+		"their log stands still":    {[]protocol.NodeID{one, other, 6}, replica.LogStill, 3 * s, 3 * s, "log_still"},
+	} {
+		p := newPulsing()
+		var told, want []absentee
+		p.onAway = func(absent []absentee, _ bool) { told = append(told, absent...) }
+		for _, id := range c.strained {
+			p.holds[id] = 5 * s
+		}
+		p.pass(5 * s)
+		began := p.now
+		p.trouble[one], p.trouble[other] = c.trouble, c.trouble
+		if c.trouble == replica.NoTrouble {
+			p.pass(c.lasts, one, other)
+		} else {
+			p.pass(c.lasts)
+		}
+		clear(p.trouble[:])
+		p.pass(10 * s)
+		story.Want(t, name+": the time lost", p.lost(wholeService, p.moment(), began, p.now), c.lost)
+		if c.lost > 0 {
+			want = []absentee{{one, c.why}, {other, c.why}}
+		}
+		story.Want(t, name+": who is absent", told, want)
+	}
+}
+
+func TestAFaultyMinorityCanNeitherFeignNorHideAnOutage(t *testing.T) {
+	p := newPulsing()
+	p.pass(5 * time.Second)
+	began := p.now
+	p.trouble[0], p.trouble[1] = replica.LogStill, replica.NoQuorum
+	p.pass(time.Minute)
+	story.Want(t, "the time that two have feigned", p.lost(wholeService, p.moment(), began, p.now), 0)
+	clear(p.trouble[:])
+	p.holds[0], p.holds[1] = replica.LongestPatience, replica.LongestPatience
+	p.pass(time.Second)
+	p.pass(2*time.Second, 2, 3, 4)
+	p.pass(time.Second)
+	story.Want(t, "the time for which three others were silent", p.lost(wholeService, p.moment(), began, p.now), 2*time.Second)
+}
+
 func TestNeitherAHaltNorTheTimeBeforeAStartIsServed(t *testing.T) {
 	p := newPulsing()
 	began := p.now.Add(-time.Hour)
@@ -172,7 +229,7 @@ func TestAClockCountsOnlyAsFarAsItIsWitnessed(t *testing.T) {
 		lastCut := p.now.Add(-10 * time.Hour)
 		for _, g := range protocol.Groups { // These are as wrong, or lie.
 			for i := range map[bool]int{true: 2, false: 7}[g.IsLedger()] {
-				p.hear(p.moment(), g.Node(i), replica.Pulse{Time: p.moment().node})
+				p.hear(p.moment(), g.Node(i), replica.Pulse{Time: p.moment().node, Trouble: replica.NotReady})
 			}
 		}
 		if got := p.unwitnessed(p.moment().node, lastCut); got != wrongBy+10*time.Hour {
