@@ -49,7 +49,7 @@ func (s MandateStatus) Left() protocol.Limits {
 }
 
 // ErrOvertaken is the cause of the [UnansweredError] with which [Handle.SetMandate] ends if the member has another mandate
-// with the same number, or a later one. The mandate is not in force and never will be again, but it may have been.
+// with the same number, or a later one, or has revoked while the call waited. The mandate is not in force and never will be again, but it may have been.
 var ErrOvertaken = errors.New("another mandate has overtaken this one, which is not in force, though it may have been; read the present one before you give another")
 
 // SetMandate lets a venue send trades for the member, within these limits. It replaces any earlier mandate for
@@ -79,7 +79,11 @@ func (h *Handle) giveOnce(ctx context.Context, terms protocol.Mandate, give func
 	m, again := h.unansweredMandates.recall(terms)
 	if !again {
 		h.unansweredMandates.forgetAll(func(earlier protocol.Mandate) bool { return earlier.Venue == terms.Venue })
+		called := time.Now()
 		m, err = h.numbered(ctx, terms)
+		if err == nil && !m.Revoke && m.Number > 1 {
+			err = h.yieldToRevocation(ctx, m.Venue, called)
+		}
 		if err != nil {
 			return m, err
 		}
@@ -93,9 +97,18 @@ func (h *Handle) giveOnce(ctx context.Context, terms protocol.Mandate, give func
 	return m, err
 }
 
+// yieldToRevocation fails if another desk has revoked since a mandate was called for. Its number may have been read long after that.
+func (h *Handle) yieldToRevocation(ctx context.Context, venue string, called time.Time) error {
+	revoked, err := h.RevokedAfter(ctx, venue, called)
+	if revoked {
+		return &UnansweredError{Group: protocol.Council, Cause: ErrOvertaken}
+	}
+	return err
+}
+
 // NextMandate is the first half of [Handle.SetMandate]. It returns the mandate with its number, its time and the
 // highest cap on its allowance, and signs nothing. The caller may lower the time and the cap.
-// A caller who may be stopped notes that number before it goes on to [Handle.GiveMandate].
+// A caller who may be stopped notes that number before it goes on to [Handle.GiveMandate]. It asks [Handle.RevokedAfter] first, since this call may have waited out an outage.
 func (h *Handle) NextMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
 	return h.numbered(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits, Allowance: protocol.MaxAllowance})
 }
@@ -117,7 +130,7 @@ func (h *Handle) numbered(ctx context.Context, m protocol.Mandate) (protocol.Man
 	switch {
 	case !h.client.Network().GrantsAllowances():
 		m.Allowance = 0
-	case !m.Revoke:
+	default:
 		// By a fast clock, the mandate would seem later than a revocation that follows it.
 		m.DecidedAtMS = min(uint64(decided.UnixMilli()), page.nowMS)
 	}

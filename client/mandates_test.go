@@ -212,3 +212,23 @@ func TestAMandateThatWaitsForTheCouncilKeepsTheTimeOfItsCall(t *testing.T) {
 		t.Errorf("the mandate is dated %d, but the call began between %d and %d", m.DecidedAtMS, calledMS, askedMS.Load())
 	}
 }
+
+// The council answers only after another desk's revocation, which is so many milliseconds old by then.
+func TestAMandateThatWaitsForTheCouncilYieldsToALaterRevocation(t *testing.T) {
+	t.Parallel()
+	for ageMS, want := range map[uint64]error{1: ErrOvertaken, 3_600_000: nil} {
+		w := newWorld(t)
+		w.give(byzantineIn(func(m *pb.GetMandatesResponse) {
+			time.Sleep(20 * time.Millisecond)
+			m.Mandates = []*pb.MandateStatus{{Mandate: &pb.Mandate{Member: "alice", Venue: "XAMS", Number: 2, Revoke: true}, YoungerThanMs: ageMS}}
+			m.NowMs = uint64(time.Now().UnixMilli())
+		}), council, 0, 1, 2, 3, 4, 5, 6)
+		if _, err := w.alice.SetMandate(w.ctx, "XAMS", protocol.Limits{Cash: 5}); !errors.Is(err, want) {
+			t.Errorf("after a revocation that is %d ms old, the call ends with %v", ageMS, err)
+		}
+		m, err := w.alice.RevokeMandate(w.ctx, "XAMS")
+		if w.must(err); m.DecidedAtMS == 0 {
+			t.Error("a revocation signs no time")
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/big"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -154,6 +155,7 @@ meanwhile. On another computer, give it as --number.`,
 	cmd.MarkFlagsOneRequired("cash", "revoke")
 	cmd.MarkFlagsMutuallyExclusive("cash", "revoke")
 	cmd.MarkFlagsMutuallyExclusive("allowance", "revoke")
+	c.persists = &revoke
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
 		if !revoke && !cmd.Flags().Changed("cash") {
 			return usageErrorf("give either --cash and --face, or --revoke")
@@ -194,12 +196,18 @@ func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate, choseAllow
 	}
 	reading, cancel := c.limit(ctx)
 	defer cancel()
+	typed := time.Now()
 	next, err := c.NextMandate(reading, m.Venue, m.Limits)
 	m.Member = c.member
-	firstTry := m.Number == 0
+	firstTry, revoked := m.Number == 0, false
+	if err == nil && firstTry && !m.Revoke {
+		revoked, err = c.RevokedAfter(reading, m.Venue, typed)
+	}
 	switch {
 	case err != nil:
 		return m, beforeWriting(err)
+	case revoked:
+		return m, exitError{error: errors.New("the mandate was revoked while this command waited, so nothing was signed: run it again to give a new one"), code: exitNo}
 	case choseAllowance && !c.connections.Network().GrantsAllowances():
 		return m, exitError{error: errors.New("mandates have no allowance until the network switches to protocol version 4, so nothing was signed: leave out --allowance"), code: exitNo}
 	case m.Number > next.Number:
@@ -220,11 +228,11 @@ func (c *caller) giveMandate(ctx context.Context, m protocol.Mandate, choseAllow
 		if err := c.assume("number", m.Number); err != nil {
 			return m, err
 		}
+		// A repeat signs no time, or it would seem later than what another desk has given since the first try.
+		m.DecidedAtMS = next.DecidedAtMS
 		if m.Revoke {
 			break
 		}
-		// A repeat signs no time, or it would seem later than a revocation that has come since the first try.
-		m.DecidedAtMS = next.DecidedAtMS
 		if err := c.order.tellHolds(venue); err != nil {
 			c.warn("an unanswered revocation will take this for another desk's mandate: %v", err)
 		}

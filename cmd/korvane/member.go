@@ -33,6 +33,8 @@ type caller struct {
 	// pays says that the command makes a payment, which without --id an earlier run may have made.
 	pays    bool
 	options []client.Option
+	// persists points to a flag, if there is one, with which the command goes on trying while no node can be reached.
+	persists *bool
 
 	cmd         *cobra.Command
 	network     *protocol.Network // the genesis, unless refresh has been called
@@ -77,7 +79,11 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 		if err != nil {
 			return err
 		}
-		c.connections = client.New(c.network, append(withCounterfoils(cmd, c.genesis, c.options...), client.FailFast())...)
+		options := withCounterfoils(cmd, c.genesis, c.options...)
+		if c.persists == nil || !*c.persists {
+			options = append(options, client.FailFast())
+		}
+		c.connections = client.New(c.network, options...)
 		defer c.connections.Close()
 		if err := c.identifyAsAmended(cmd.Context()); err != nil {
 			return c.conclude(err)

@@ -13,8 +13,13 @@ The SDK dated a mandate when the read for its number was answered, which was aft
 
 It takes the time before that read.
 
-By reading, the two can still land in the other order: the revocation is saved, and the waiting command then reads the next number and gives its mandate. Both answers are then true, and the command had not yet ended. That was not seen in six tries.
+## The other order
+
+The revocation could also be saved first. The waiting command then read the next number, and gave its mandate. Stopping that command while the council returned showed it at the first try.
+A revocation now signs its time too, and `SetMandate` and the command sign nothing if five authorities call it later than their own start. One without a time, as 68e3ceba's programs sign, is dated only by its cycle.
+
+`korvane mandate --revoke` also gave up at once if every authority refused the connection. It now tries until its timeout.
 
 ## Tests
 
-`TestAMandateThatWaitsForTheCouncilKeepsTheTimeOfItsCall`.
+`TestAMandateThatWaitsForTheCouncilKeepsTheTimeOfItsCall`, `TestAMandateThatWaitsForTheCouncilYieldsToALaterRevocation` and `offline.txtar`.

@@ -111,17 +111,15 @@ func (g *Gateway) termsOf(e *store.Entry, m protocol.Mandate) *protocol.Mandate 
 	return &m
 }
 
-// signMandate gives a mandate under a number. It says when the firm instructed it, so that another desk's earlier revocation yields to it.
+// signMandate gives a mandate or a revocation under a number. It says when the firm instructed it, so that another desk's earlier word yields to it.
 func (g *Gateway) signMandate(ctx context.Context, e *store.Entry, terms protocol.Mandate, number uint64) error {
 	m := g.termsOf(e, terms)
 	m.Number = number
-	if !m.Revoke {
-		next, err := g.firm.NextMandate(ctx, m.Venue, m.Limits)
-		if err != nil {
-			return err
-		}
-		m.DecidedAtMS = min(uint64(e.At.UnixMilli()), next.DecidedAtMS)
+	next, err := g.firm.NextMandate(ctx, m.Venue, m.Limits)
+	if err != nil {
+		return err
 	}
+	m.DecidedAtMS = min(uint64(e.At.UnixMilli()), next.DecidedAtMS)
 	return g.firm.GiveMandate(ctx, m)
 }
 
