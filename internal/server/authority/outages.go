@@ -58,7 +58,7 @@ func newOutageVotes(n *replica.Node) *outageVotes {
 	v.now = func() moment { return moment{node: n.Now(), timers: time.Now()} }
 	absences := n.Monitor.NewCounterVec(prometheus.CounterOpts{
 		Name: "absences_total", Help: "How often a node has been among those for want of which this authority found the service away, and why.",
-	}, []string{"peer", "why"})
+	}, []string{"peer", "cause"})
 	v.uptime.onAway = func(absent []absentee, halted bool) {
 		var names []string
 		for _, a := range absent {
