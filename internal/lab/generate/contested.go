@@ -156,8 +156,10 @@ func (m *market) postponeOverdue() {
 	moved := false
 	for i, p := range m.prospects {
 		t := &m.w.Trades[i]
-		if m.cycle = int(int64(t.AtMs)/m.CycleMs) + 1; p == overdue && m.cycle < m.Cycles {
-			t.AtMs, moved = m.between(0.01, 0.1), true
+		m.cycle = int(int64(t.AtMs)/m.CycleMs) + 1
+		if p == overdue && m.cycle < m.Cycles {
+			t.AtMs = m.between(0.01, 0.1)
+			moved = true
 		}
 	}
 	if moved {
