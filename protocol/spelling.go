@@ -14,6 +14,8 @@ import (
 type Spelling struct {
 	text []byte
 	rows []spelt
+	// parsed is a copy of the text from which the strings of rows are cut, if it was parsed.
+	parsed string
 }
 
 // A spelt row lies from start to end in the text. Its identity is a part of that.
@@ -39,6 +41,9 @@ func (s *Spelling) Grow(rows, bytes int) {
 	s.rows = slices.Grow(s.rows, rows)
 	s.text = slices.Grow(s.text, bytes)
 }
+
+// Reset empties the spelling, and keeps its memory for other rows.
+func (s *Spelling) Reset() { *s = Spelling{text: s.text[:0], rows: s.rows[:0]} }
 
 // Len returns the number of rows.
 func (s *Spelling) Len() int { return len(s.rows) }
@@ -90,7 +95,8 @@ func (s *Spelling) Bytes() []byte {
 // ParseSpelling undoes Bytes for at most so many rows, and shows each to visit. It shares memory with the text. Beside an error it returns the rows that it has read.
 func ParseSpelling(text []byte, most int, visit func(*Obligation)) (*Spelling, error) {
 	s := &Spelling{text: text, rows: make([]spelt, 0, min(most, 1+2*len(text)/UsualSpelling))}
-	r := wire.NewTextReader(text)
+	s.parsed = string(text)
+	r := wire.NewCopiedReader(text, s.parsed)
 	var o Obligation
 	for r.Len() > 0 && len(s.rows) < most {
 		left := r.Len()
@@ -106,9 +112,14 @@ func ParseSpelling(text []byte, most int, visit func(*Obligation)) (*Spelling, e
 	return s, r.Done()
 }
 
-// Read makes o a row that [Obligation.ReadsBack], without its salt. It returns o.
+// Read makes o a row that [Obligation.ReadsBack], without its salt. It returns o. Whoever keeps one of its strings for long must copy it.
 func (s *Spelling) Read(row int, o *Obligation) *Obligation {
-	o.readUnsalted(wire.NewTextReader(s.text[s.rows[row].start:s.rows[row].end]))
+	start, end := s.rows[row].start, s.rows[row].end
+	if s.parsed == "" {
+		o.readUnsalted(wire.NewTextReader(s.text[start:end]))
+	} else {
+		o.readUnsalted(wire.NewCopiedReader(s.text[start:end], s.parsed[start:end]))
+	}
 	return o
 }
 
@@ -204,7 +215,7 @@ func (s *Spelling) BundleLeaves(leaves []Hash, seed [32]byte) {
 	hashes.Build(leaves, prefix[:], func(b []byte, i int) []byte { return append(b, s.text[s.rows[i].start:s.rows[i].end]...) })
 }
 
-// AnswerLeaves sets each of leaves to the [Leaf] of what [AppendAnswer] gives for its row. Answered returns a row's
+// AnswerLeaves sets each of leaves to the [Leaf] of what [AppendAnswer] gives for its row. Answered is called in order, and returns a row's
 // answer, which must not change during the call, and its salt, which counts only if the row is FromVenue.
 func (s *Spelling) AnswerLeaves(leaves []Hash, answered func(row int) (*Answer, *Salt)) {
 	var last *Answer

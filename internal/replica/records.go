@@ -33,6 +33,9 @@ type records struct {
 
 func (c *checkpoints) records() records { return records{Archive: c.archive, of: c} }
 
+// PutEach implements machine.BulkPutter.
+func (r records) PutEach(keys []byte, keySize int, values []byte) { r.PutAll(keys, keySize, values) }
+
 // KeepReadable implements machine.Records. The follower has stored the blob before it applies the block.
 func (r records) KeepReadable(blob protocol.Hash, _ []byte) { r.Keep(blob) }
 

@@ -63,6 +63,9 @@ func NewReader(b []byte) *Reader { return &Reader{rest: b} }
 // NewTextReader reads from b, and allocates once for all its texts. Whoever keeps one for long must copy it.
 func NewTextReader(b []byte) *Reader { return &Reader{rest: b, text: string(b)} }
 
+// NewCopiedReader is NewTextReader for a caller who has the copy of b already.
+func NewCopiedReader(b []byte, copied string) *Reader { return &Reader{rest: b, text: copied} }
+
 // Parse runs read over the whole of b.
 func Parse[T any](b []byte, read func(*Reader) T) (T, error) {
 	r := NewReader(b)

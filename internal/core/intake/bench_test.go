@@ -39,6 +39,10 @@ type diskRecords struct {
 	blobs *blob.Store
 }
 
+func (r diskRecords) PutEach(keys []byte, keySize int, values []byte) {
+	r.PutAll(keys, keySize, values)
+}
+
 func (r diskRecords) KeepReadable(hash protocol.Hash, _ []byte) { r.Keep(hash) }
 
 func (r diskRecords) Read(e machine.Excerpt) []byte {

@@ -212,16 +212,17 @@ func shortNumber(data []byte, at int) (number uint64, next int) {
 	return word&0x0fff_ffff | word>>32<<28, next
 }
 
-// spell spells out all the rows. The network must have their names.
-func (c *columns) spell(net *protocol.Network) *protocol.Spelling {
+// spell spells out so many of the rows, whose numbers it asks for. The network must have their names.
+func (c *columns) spell(net *protocol.Network, spelling *protocol.Spelling, count int, number func(i int) int) {
 	const namesSize = 48 // is about how much longer a row is with its names and its date
-	spelling := new(protocol.Spelling)
-	spelling.Grow(c.Len(), len(c.data)+namesSize*c.Len())
+	spelling.Grow(count, count*(len(c.data)/c.Len()+namesSize))
 	var o protocol.Obligation
 	var head protocol.PlainHead
 	var venue uint8
-	for i, place := range c.places {
-		if !c.plain(i) {
+	for i := range count {
+		row := number(i)
+		place, t := c.places[row], &c.terms[row]
+		if !c.plain(row) {
 			c.others[place.at].spellSigned(net, &o)
 			spelling.Add(&o)
 			continue
@@ -230,8 +231,6 @@ func (c *columns) spell(net *protocol.Network) *protocol.Spelling {
 			venue = place.venue
 			head = net.PlainHead(protocol.Venue(venue), c.usualDate)
 		}
-		t := &c.terms[i]
-		spelling.AddPlain(head, net.MemberName(t.Buyer), net.MemberName(t.Seller), c.plainID(i), net.AssetName(t.Security), uint64(t.Quantity), uint64(t.Cash))
+		spelling.AddPlain(head, net.MemberName(t.Buyer), net.MemberName(t.Seller), c.plainID(row), net.AssetName(t.Security), uint64(t.Quantity), uint64(t.Cash))
 	}
-	return spelling
 }

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"slices"
 	"sync"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -16,6 +15,8 @@ import (
 // Several goroutines may use it at once, and none may change its rows.
 type Prepared struct {
 	parsed
+	net *protocol.Network // any that has all the batch's names
+	// spelling has all the rows. It serves another batch once the answers have been foreseen, and is then nil.
 	spelling *protocol.Spelling
 	keys     []byte // each row's short key, end to end
 	pageSums []protocol.Hash
@@ -36,7 +37,8 @@ func Prepare(net *protocol.Network, data []byte) (*Prepared, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Prepared{parsed: batch, spelling: batch.spell(net), keys: make([]byte, batch.Len()*shortKeySize), leaves: make([]protocol.Hash, batch.Len())}
+	p := &Prepared{parsed: batch, net: net, keys: make([]byte, batch.Len()*shortKeySize), leaves: make([]protocol.Hash, batch.Len())}
+	p.spelling = p.spellAll()
 	p.spelling.IdentityHashes(p.leaves)
 	for row := range p.leaves {
 		shard := net.ShardOf(p.leaves[row])
@@ -52,6 +54,26 @@ func Prepare(net *protocol.Network, data []byte) (*Prepared, error) {
 	p.pageSums = make([]protocol.Hash, len(p.pageOffsets)-1)
 	hashes.Sum(p.pageSums, nil, func(page int) []byte { return data[p.pageOffsets[page]:p.pageOffsets[page+1]] })
 	return p, nil
+}
+
+// spellings are a third of the memory that a batch is written to, and are needed only for a moment.
+var spellings = sync.Pool{New: func() any { return new(protocol.Spelling) }}
+
+func (p *Prepared) spellAll() *protocol.Spelling {
+	spelling := spellings.Get().(*protocol.Spelling)
+	spelling.Reset()
+	p.spell(p.net, spelling, p.Len(), func(row int) int { return row })
+	return spelling
+}
+
+// Footprint returns about how many bytes of memory the batch takes beside its encoding, once its answers are foreseen.
+func (p *Prepared) Footprint() int {
+	const ofAnyRow, ofAnother = 160, 240
+	size := p.Len() * ofAnyRow
+	if len(p.others) > 0 {
+		size += len(p.data) + cap(p.others)*ofAnother // Their texts are in a copy of the data.
+	}
+	return size
 }
 
 // Unchecked returns the rows that are for [CheckRows]. Parsing has shown that the others have no fault in themselves.
@@ -83,7 +105,9 @@ func (p *Prepared) Foresee(cycle uint64) {
 		if fewAmong(len(p.sides.slots), p.Len()) {
 			usual := &protocol.Answer{Cycle: cycle}
 			p.foreseen = cycle
-			p.allSaved = p.buildTree(func(int) *protocol.Answer { return usual })
+			p.allSaved = p.buildTree(p.spelling, func(int) *protocol.Answer { return usual })
+			spellings.Put(p.spelling)
+			p.spelling = nil
 		}
 	})
 }
@@ -96,12 +120,18 @@ func (p *Prepared) treeOf(answers []protocol.Answer, cycle uint64, unusual []int
 			return p.allSaved.With(unusual, p.answerLeaves(answers, unusual))
 		}
 	}
-	usual := &protocol.Answer{Cycle: cycle}
-	return p.buildTree(func(row int) *protocol.Answer {
-		if _, differs := slices.BinarySearch(unusual, row); differs {
-			return &answers[row]
+	p.foreseeing.Do(func() {}) // Nobody takes the spelling away after this.
+	spelling, usual := p.spelling, &protocol.Answer{Cycle: cycle}
+	if spelling == nil {
+		spelling = p.spellAll()
+		defer spellings.Put(spelling)
+	}
+	return p.buildTree(spelling, func(row int) *protocol.Answer {
+		if len(unusual) == 0 || unusual[0] != row {
+			return usual
 		}
-		return usual
+		unusual = unusual[1:]
+		return &answers[row]
 	})
 }
 
@@ -110,13 +140,15 @@ func saltIn(leaf *protocol.Hash) *protocol.Salt { return (*protocol.Salt)(leaf[:
 // answerLeaves returns the leaves of the answers to some of the rows.
 func (p *Prepared) answerLeaves(answers []protocol.Answer, rows []int) []protocol.Hash {
 	leaves, salts := make([]protocol.Hash, len(rows)), p.bundleLeaves()
-	p.spelling.Pick(rows).AnswerLeaves(leaves, func(i int) (*protocol.Answer, *protocol.Salt) { return &answers[rows[i]], saltIn(&salts[rows[i]]) })
+	var spelling protocol.Spelling
+	p.spell(p.net, &spelling, len(rows), func(i int) int { return rows[i] })
+	spelling.AnswerLeaves(leaves, func(i int) (*protocol.Answer, *protocol.Salt) { return &answers[rows[i]], saltIn(&salts[rows[i]]) })
 	return leaves
 }
 
-func (p *Prepared) buildTree(answer func(row int) *protocol.Answer) protocol.Tree {
+func (p *Prepared) buildTree(spelling *protocol.Spelling, answer func(row int) *protocol.Answer) protocol.Tree {
 	leaves, salts := make([]protocol.Hash, p.Len()), p.bundleLeaves()
-	p.spelling.AnswerLeaves(leaves, func(row int) (*protocol.Answer, *protocol.Salt) { return answer(row), saltIn(&salts[row]) })
+	spelling.AnswerLeaves(leaves, func(row int) (*protocol.Answer, *protocol.Salt) { return answer(row), saltIn(&salts[row]) })
 	return protocol.NewTree(leaves)
 }
 

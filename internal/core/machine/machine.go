@@ -82,6 +82,24 @@ type Records interface {
 	Read(Excerpt) []byte
 }
 
+// A BulkPutter is Records that can put many at once for less than each would cost.
+type BulkPutter interface {
+	// PutEach is Put for keys of one size and values of one size, which lie end to end.
+	PutEach(keys []byte, keySize int, values []byte)
+}
+
+// PutEach is [BulkPutter.PutEach] for any records.
+func PutEach(records Records, keys []byte, keySize int, values []byte) {
+	if bulk, ok := records.(BulkPutter); ok {
+		bulk.PutEach(keys, keySize, values)
+		return
+	}
+	count := len(keys) / keySize
+	for i := range count {
+		records.Put(keys[i*keySize:][:keySize], values[i*len(values)/count:][:len(values)/count])
+	}
+}
+
 // Lookup reads a record that the state machine wrote itself.
 func Lookup[T any](records Records, key []byte, read func(*wire.Reader) T) (v T, ok bool) {
 	value, ok := records.Get(key)

@@ -245,6 +245,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		w.complain("a peer sent a batch with a bad row")
 		return nil
 	}
+	defer func() { batch.Foresee(d.closed.Load() + 1) }() // The shard's one thread would have to otherwise.
 	if spare || overtaken.Load() || d.bequeath(ctx, a.data) != nil {
 		w.forget(a.hash)
 		return nil
@@ -254,7 +255,6 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	}
 	claim := intake.StoredClaim(batch.Shard, batch.Cycle, a.hash)
 	n.Attester.Vouch(claim, w.origin)
-	batch.Foresee(d.closed.Load() + 1)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if said, remembered := w.seen.Peek(a.hash); remembered {

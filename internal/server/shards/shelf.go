@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// shelvedBytes bounds the memory of all an authority's shelves. It is a quarter of a second of a million rows a second.
+	// shelvedBytes bounds the memory of all an authority's shelves. It is half a second of a million rows a second from venues.
 	shelvedBytes = 96 << 20
-	// A prepared batch takes about so much beyond its encoding, for each row and for itself.
-	preparedRowBytes, preparedBatchBytes = 320, 64 << 10
+	// preparedBatchBytes is charged for a batch beside its footprint, so that a shelf has few enough to search.
+	preparedBatchBytes = 64 << 10
 	// shelvedFor is how long a batch is kept for a log that does not order it.
 	shelvedFor = 3 * time.Second
 )
@@ -39,7 +39,7 @@ func (s *shelf) put(hash protocol.Hash, batch *intake.Prepared, size, shelves in
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropStale()
-	size += preparedBatchBytes + batch.Len()*preparedRowBytes
+	size += preparedBatchBytes + batch.Footprint()
 	for s.bytes+size > shelvedBytes/shelves {
 		most := slices.Max(s.bytesOf[:])
 		if most <= s.bytesOf[batch.Origin]+size {

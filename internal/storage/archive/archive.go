@@ -218,6 +218,22 @@ func (a *Archive) Put(key, value []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.open.put(key, value)
+	a.boundOpen()
+}
+
+// PutAll is Put for keys of one size and values of one size, which lie end to end.
+func (a *Archive) PutAll(keys []byte, keySize int, values []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for valueSize := len(values) / max(1, len(keys)/keySize); len(keys) > 0; {
+		a.open.put(keys[:keySize], values[:valueSize])
+		keys = keys[keySize:]
+		values = values[valueSize:]
+	}
+	a.boundOpen()
+}
+
+func (a *Archive) boundOpen() {
 	if a.open.memory() > cmp.Or(a.MemoryBytes, DefaultMemoryBytes) {
 		a.insist(a.overflowOpen())
 	}
