@@ -102,7 +102,16 @@ func (c *calendar) fundsFor(count int) link.Funds {
 }
 
 // settle plays a cycle that saves some obligations that take turns at some timings, and then some without.
-func (c *calendar) settle(held link.Funds, timings []protocol.Timing, dated, plain []netting.Obligation) (costs cycleCosts) {
+func (c *calendar) settle(held link.Funds, timings []protocol.Timing, dated, plain []netting.Obligation) cycleCosts {
+	var runs []intake.Run
+	for some := range slices.Chunk(dated, 10) {
+		runs = append(runs, intake.Run{Height: c.settled + 1, Timing: timings[len(runs)%len(timings)], Count: len(some)})
+	}
+	return c.settleRuns(held, runs, dated, plain)
+}
+
+// settleRuns is settle for one who has the runs of the first obligations.
+func (c *calendar) settleRuns(held link.Funds, runs []intake.Run, dated, plain []netting.Obligation) (costs cycleCosts) {
 	cycle := c.settled + 1
 	c.ledgers = link.Ledgers{PageSize: protocol.PageAccounts, Streams: c.ledgers.Streams, Funds: held}
 	c.balanceChecked = cycle
@@ -110,10 +119,6 @@ func (c *calendar) settle(held link.Funds, timings []protocol.Timing, dated, pla
 		began := time.Now()
 		work()
 		*took = time.Since(began)
-	}
-	var runs []intake.Run
-	for some := range slices.Chunk(dated, 10) {
-		runs = append(runs, intake.Run{Height: cycle, Timing: timings[len(runs)%len(timings)], Count: len(some)})
 	}
 	tally := c.NewTally()
 	lap(&costs.tally, func() {
