@@ -182,7 +182,7 @@ func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search)
 	before := len(a.saved.terms)
 	a.saved.add(row)
 	for number, part := range a.saved.terms[before:] {
-		s.countInStretch(row, number, lasting)
+		s.countInStretch(row, number, lasting && row.Timing.OfPart(number).Dated()) // The open of a repo may have no dates.
 		s.saved++
 		s.usage.add(row.bundledBy(), part)
 	}

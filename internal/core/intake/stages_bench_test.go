@@ -16,7 +16,7 @@ import (
 )
 
 // unevenBatch returns a batch in which a few members and securities are far busier than the rest.
-func unevenBatch(c *cast.Cast, number, rows int, venue string) []byte {
+func unevenBatch(c *cast.Cast, number, rows int, venue string, timing protocol.Timing) []byte {
 	random := rand.New(rand.NewPCG(uint64(number), 0))
 	members, securities := rand.NewZipf(random, 1.37, 1, uint64(len(c.Net.Members)/2-1)), rand.NewZipf(random, 1.37, 1, uint64(len(c.Net.Securities)-1))
 	obligations := make([]protocol.Obligation, rows)
@@ -26,7 +26,7 @@ func unevenBatch(c *cast.Cast, number, rows int, venue string) []byte {
 			TradeDate: cast.Today, TradeID: "T" + strconv.Itoa(1e8+number*rows+i), Venue: venue,
 			Buyer: c.Net.Members[2*members.Uint64()].Name, Seller: c.Net.Members[2*members.Uint64()+1].Name,
 		}
-		o.Terms = protocol.Terms{ISIN: c.Net.Securities[securities.Uint64()], Quantity: 1 + random.Uint64N(1e5), Cash: 1 + random.Uint64N(1e9)}
+		o.Terms = protocol.Terms{ISIN: c.Net.Securities[securities.Uint64()], Quantity: 1 + random.Uint64N(1e5), Cash: 1 + random.Uint64N(1e9), Timing: timing}
 		if venue == "" {
 			*o = c.Obligation(*o)
 		}
@@ -46,7 +46,7 @@ func unevenBatch(c *cast.Cast, number, rows int, venue string) []byte {
 func BenchmarkStages(b *testing.B) {
 	const batches, rows = 40, 2048
 	c := cast.New(cast.WithSize(600, 3000), cast.WithVenues, func(g *protocol.Genesis) { g.RaiseLimits(1_000_000) })
-	for way, venue := range map[string]string{"signed": "", "venue": c.Net.Venues[0].Name} {
+	for way, venue := range map[string]string{"signed": "", "repos": "", "venue": c.Net.Venues[0].Name} {
 		b.Run(way, func(b *testing.B) {
 			blobs, err := blob.Open(b.TempDir())
 			if err != nil {
@@ -54,8 +54,12 @@ func BenchmarkStages(b *testing.B) {
 			}
 			defer blobs.Close()
 			var all [][]byte
+			var timing protocol.Timing
+			if way == "repos" {
+				timing = protocol.Timing{CloseMS: uint64(cast.Today.AddDays(1).Midnight().UnixMilli()), CloseCash: 1e9}
+			}
 			for number := range batches {
-				all = append(all, unevenBatch(c, number, rows, venue))
+				all = append(all, unevenBatch(c, number, rows, venue, timing))
 			}
 			times := map[string][]time.Duration{}
 			stage := func(name string, work func()) {
