@@ -69,3 +69,19 @@ func BenchmarkRepos(b *testing.B) {
 		b.Errorf("%d failed, and %d had no turn", c.carried.len(), c.waiting.deferred)
 	}
 }
+
+// BenchmarkLongRepos has each cycle of a month save a repo for a year. Lots are grouped by cycle, so a year of such cycles costs twelve times as much.
+func BenchmarkLongRepos(b *testing.B) {
+	c := newCalendar(b)
+	held, o := ampleFunds(1), netting.Obligation{Seller: 1, Security: 1, Quantity: 1, Cash: 1}
+	signed := protocol.Timing{CloseMS: uint64(cast.Today.AddDays(protocol.MaxRepoDays).Midnight().UnixMilli())}
+	var month []cycleCosts
+	for range 30 * cyclesPerDay {
+		month = append(month, c.settleRuns(held, []intake.Run{
+			{Height: c.settled + 1, Timing: signed, Leg: protocol.OpenLeg, Count: 1},
+			{Height: c.settled + 1, Timing: signed.OfPart(1), Leg: protocol.CloseLeg, Count: 1},
+		}, []netting.Obligation{o, {Buyer: 1, Security: 1, Quantity: 1, Cash: 1}}, nil))
+	}
+	report(b, "a cycle of the first day", month[:cyclesPerDay]...)
+	report(b, "a cycle of the last day", month[len(month)-cyclesPerDay:]...)
+}
