@@ -179,7 +179,7 @@ func (r *run) askFreshSDK(member string, id identity) {
 
 // closeOffices reads each feed to a cycle, at one authority after another and through the SDK, and proves some outcomes.
 func (r *run) closeOffices(last uint64) error {
-	for _, member := range followed {
+	for _, member := range append(slices.Clip(followed), lender) { // Only the lender's feed says in which cycles each close was paused.
 		for shard := range r.net.Shards {
 			if err := r.await("a whole feed", func(ctx context.Context) {
 				for turn, cursor := 0, (&pb.Cursor{Cycle: 1}); cursor.Cycle <= last && ctx.Err() == nil; turn++ {

@@ -51,7 +51,6 @@ const (
 	previewsTrue
 	statementsTrue
 	shapesHold
-	reposClose
 	atOnePoint
 	bothSides
 	pairsOrdinary
@@ -100,6 +99,7 @@ const (
 	gatewaySaves
 	twoPersons
 	recovered
+	reposClose
 	promiseEnd
 )
 
@@ -204,7 +204,7 @@ func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 B7 P1 P2 P3 P4 P5 P7 H1 H2 H4 H6 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 X1 X2 X3 F1 N2 C1 C2 C5 C6 S1 D4 Z2 G6 D6 L1 L2 N5 K2 K3 K6 G7 Q1 Q2 A7")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 B7 P1 P2 P3 P4 P5 P7 H1 H2 H4 H6 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 X1 X2 X3 F1 N2 C1 C2 C5 C6 S1 D4 Z2 G6 D6 L1 L2 N5 K2 K3 K6 G7 Q1 Q2 A7 J1")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.
