@@ -148,6 +148,9 @@ func (n *Network) DatesReservations() bool { return n.ProtocolVersion() >= 4 }
 // GrantsAllowances reports whether a mandate can sign its time and a cap on its allowance. An outage then adds to that allowance, and no new trade is queued.
 func (n *Network) GrantsAllowances() bool { return n.ProtocolVersion() >= 4 }
 
+// KeepsEvents reports whether a shard records, for members' feeds, what becomes of each side and who asks to cancel a trade.
+func (n *Network) KeepsEvents() bool { return n.ProtocolVersion() >= 4 }
+
 // SealsGateways reports whether the council keeps the last change of each gateway's folder, so that a copy which has gone back cannot act.
 func (n *Network) SealsGateways() bool { return n.ProtocolVersion() >= 4 }
 

@@ -199,6 +199,7 @@ func (s *Shard) file(a *answering, data []byte, result *Answered) {
 	result.First = a.filing.First
 	result.End = PartRef(a.filing.First, len(a.saved.terms))
 	s.open.last++
+	s.writeEvents(keyBatchEvents, s.open.last)
 	result.Claim = result.Tree.Claim(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
 	l := a.layout()
 	s.records.KeepReadable(l.blob, s.fileSides(a.batch, data, l))

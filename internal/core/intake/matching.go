@@ -81,7 +81,7 @@ func readMatching(r *wire.Reader, net *protocol.Network, records machine.Records
 	}
 	if m.whole != nil {
 		m.whole.read(r, net, m.unmatched)
-		m.unmatched.release(m.clockMS, math.MaxInt)
+		m.unmatched.release(m.clockMS, math.MaxInt, func(*unmatchedSide) {})
 		return m
 	}
 	m.unswept = protocol.Date(r.Uint32())
@@ -181,6 +181,7 @@ func (s *Shard) endOvertakenSides(trade *Row) {
 	slot := slotOf(trade)
 	for _, from := range [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
 		if w := s.inSlot(trade, slot, from); w.handle != 0 {
+			s.noteSide(SideOvertaken, s.matching.unmatched.at(w.handle))
 			s.end(w.handle, &w.Row, s.answerBySaved(&w.Row, trade, s.Open()))
 		}
 	}
@@ -352,8 +353,12 @@ func (s *Shard) judgeWithdrawal(row *Row, trail *sideTrail, history *sideHistory
 // requestKey names a party's request to cancel a trade. It holds the party's key in a configuration
 // version, so a request that a thief has signed stops counting when that key is replaced.
 func (s *Shard) requestKey(trade *savedTrade, from protocol.Party, signedIn uint32) []byte {
-	key := s.net.MemberKeyAt(trade.member(from), signedIn).Bytes()
-	return append(append(s.refOf(trade).Append([]byte{keyRequest}), byte(from)), key[:]...)
+	return requestKey(s.net, s.refOf(trade), from, trade.member(from), signedIn)
+}
+
+func requestKey(net *protocol.Network, first Ref, from protocol.Party, member protocol.Member, signedIn uint32) []byte {
+	key := net.MemberKeyAt(member, signedIn).Bytes()
+	return append(append(first.Append([]byte{keyRequest}), byte(from)), key[:]...)
 }
 
 // requested reports whether a party has asked with its present key.
@@ -397,6 +402,7 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 	switch trade := &ruling.earlier.trade; ruling.effect {
 	case noEffect:
 	case matchSide:
+		s.noteTrade(SidesMatched, i, Ref{Cycle: s.Open(), Index: uint32(s.saved)}, row.PartCount())
 		return s.match(a, i, trail, &ruling), true
 	case keepSide:
 		s.keep(row, trail, s.numberOfRow(i), a.batch.ConfigVersion)
@@ -413,9 +419,10 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 	case keepProviso:
 		s.keepProviso(row, a.key(i))
 	case keepRequest:
-		s.records.Put(s.requestKey(trade, row.Side.From, s.net.ConfigVersion), nil)
+		s.keepRequest(trade, row.Side.From)
+		s.noteTrade(CancellationRequested, i, s.refOf(trade), trade.PartCount())
 	case completeRequests:
-		s.records.Put(s.requestKey(trade, row.Side.From, s.net.ConfigVersion), nil)
+		s.keepRequest(trade, row.Side.From)
 		s.saveCancellation(s.refOf(trade), &trade.Row, &a.filing)
 	case modifyTrade:
 		s.modify(row, &trade.Row, s.refOf(trade), &a.filing)
@@ -438,6 +445,7 @@ func (s *Shard) keep(row *Row, trail *sideTrail, number rowNumber, signedIn uint
 	} else {
 		m.whole.add(sideKeyOf(s.net, row), number, row.appendSigned(nil))
 	}
+	s.noteSide(SideKept, &u)
 	m.noteWritten(row.sender(), 1)
 }
 
@@ -448,6 +456,9 @@ func (s *Shard) withdraw(row *Row, trail *sideTrail, number rowNumber) {
 		m.noteWritten(row.sender(), 1)
 	} else if opposite := s.inSlot(row, trail.slot, row.Side.From.Other()); opposite.handle != 0 {
 		m.unmatched.mark(m.unmatched.at(opposite.handle), counterpartWithdrawn)
+	}
+	if trail.waiting != 0 {
+		s.noteSide(SideWithdrawn, m.unmatched.at(trail.waiting))
 	}
 	s.end(trail.waiting, row, protocol.Answer{Reason: protocol.SideWithdrawn})
 }

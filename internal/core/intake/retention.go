@@ -22,7 +22,7 @@ func (s *Shard) Forgotten(date protocol.Date) bool { return date < s.retentionCu
 
 // Serials implements machine.Dated.
 func (s *Shard) Serials() []byte {
-	return []byte{keySideEnd, keyFiling, keyIdentity, keyEarlierSide, keyLayout, keySide, keyCounterpart, keySideRow, keyPair, keySidePage, keyCarriedSide}
+	return []byte{keySideEnd, keyFiling, keyIdentity, keyEarlierSide, keyLayout, keySide, keyCounterpart, keySideRow, keyPair, keySidePage, keyCarriedSide, keyBatchEvents, keyCutEvents}
 }
 
 // Days implements machine.Dated.

@@ -16,6 +16,8 @@ import (
 
 // The first byte of each kind of record.
 const (
+	keyBatchEvents = 'E' // a batch's number: what it did to sides, and its requests to cancel
+	keyCutEvents   = 'F' // a closed cycle: the sides that expired with its cut
 	keyEarlyDate   = 'a' // a trade date: some row of that date has an early mark
 	keyBatch       = 'b' // a batch's hash: it has been answered
 	keyCycle       = 'c' // a closed cycle: its span
@@ -90,6 +92,7 @@ type Shard struct {
 	stretch         stretchCounts
 	matching        matching
 	modifiedBy      modificationCounts
+	events          events
 	room
 
 	// These only repeat what is in the records.
@@ -199,6 +202,7 @@ func (s *Shard) cutUpTo(cycle uint64) {
 		s.writeSidePages()
 	}
 	s.releaseExpired(releasedPerCut)
+	s.writeEvents(keyCutEvents, s.closed)
 	s.places.freeBefore(s.net.Day(s.Open()))
 }
 
@@ -270,7 +274,7 @@ func (s *Shard) Busy() bool { return false }
 // Snapshot implements machine.StateMachine.
 func (s *Shard) Snapshot() []byte {
 	b := wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff)
-	return s.modifiedBy.append(s.matching.append(s.stretch.append(s.appendRoom(s.usage.append(s.noOps.append(b))))))
+	return s.appendEvents(s.modifiedBy.append(s.matching.append(s.stretch.append(s.appendRoom(s.usage.append(s.noOps.append(b)))))))
 }
 
 // Restore implements machine.StateMachine.
@@ -285,6 +289,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	stretch := readStretchCounts(r)
 	sides := readMatching(r, ch.Network(), s.records)
 	modifiedBy := readModificationCounts(r)
+	unwritten := readEvents(r, ch.Network())
 	if err := r.Done(); err != nil {
 		return err
 	}
@@ -301,6 +306,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.saved = saved
 	s.cancelled, s.modified = changesIn(s.records, s.index, open)
 	s.modifiedBy = modifiedBy
+	s.events = unwritten
 	s.usage = used
 	s.room = counts
 	s.stretch = stretch

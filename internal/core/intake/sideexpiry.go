@@ -61,6 +61,9 @@ func (s *Shard) waits(h handle) bool { return h != 0 && s.live(s.matching.unmatc
 // drop takes a side out of memory.
 func (s *Shard) drop(h handle) {
 	m := &s.matching
+	if u := m.unmatched.at(h); u.marks&released == 0 && !s.live(u) {
+		s.noteSide(SideExpired, u)
+	}
 	if m.whole != nil {
 		m.whole.remove(s.net, m.unmatched.at(h).number)
 	}
@@ -68,7 +71,7 @@ func (s *Shard) drop(h handle) {
 }
 
 func (s *Shard) releaseExpired(most int) {
-	s.matching.unmatched.release(s.matching.clockMS, s.matching.atMost(most))
+	s.matching.unmatched.release(s.matching.clockMS, s.matching.atMost(most), func(u *unmatchedSide) { s.noteSide(SideExpired, u) })
 }
 
 func (s *Shard) dropReleased(most int) {

@@ -237,11 +237,12 @@ func (b *unmatchedSides) mark(u *unmatchedSide, mark sideMarks) {
 
 // release frees the room of up to so many sides whose time ends before a cut-off. They stay in
 // memory, which still does not grow: while any is left, each batch drops more of them than it has rows.
-func (b *unmatchedSides) release(cutoffMS int64, most int) {
+func (b *unmatchedSides) release(cutoffMS int64, most int, each func(*unmatchedSide)) {
 	for ; most > 0 && b.counted.Len() > 0 && b.at(b.counted.sides[0]).expiresMS < cutoffMS; most-- {
 		h := b.counted.sides[0]
 		b.uncount(b.at(h))
 		b.mark(b.at(h), released)
+		each(b.at(h))
 		b.count(h)
 	}
 }
