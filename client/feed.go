@@ -65,7 +65,7 @@ type Outcome struct {
 	protocol.Terms
 	PartOf protocol.PartOf
 	Status
-	// Next is where a feed goes on after this outcome.
+	// Next is where a feed, or a list of open obligations, goes on after this outcome.
 	Next Cursor
 	// These are the references of the two sides, if the trade was matched from sides.
 	BuyerReference, SellerReference string
@@ -114,6 +114,9 @@ type Selection struct {
 	// page count them. So an obligation that was acknowledged for a cycle, and is not listed in it, settled in
 	// it. A venue may select this for its own trades, and an authority's operator for every member's.
 	ExceptionsOnly bool
+	// OmitOnTime, with ExceptionsOnly, also leaves out that an obligation waits for its date, and only counts it if it
+	// then settles in the first cycle that tries it. Authorities of an earlier release list both.
+	OmitOnTime bool
 	// Shards lists the shards to read, or is nil for all. A large member can so divide its feed among
 	// goroutines or hosts, each with a cursor of its own.
 	Shards []uint32
@@ -201,7 +204,7 @@ func (h *Handle) shardFeeds(selection Selection) (shards []*shardFeed, ok bool) 
 		} else if shard == from.Shard {
 			next = from
 		}
-		shards = append(shards, &shardFeed{handle: h, last: selection.Last, exceptionsOnly: selection.ExceptionsOnly, next: next})
+		shards = append(shards, &shardFeed{handle: h, last: selection.Last, exceptionsOnly: selection.ExceptionsOnly, omitOnTime: selection.OmitOnTime, next: next})
 	}
 	return shards, len(shards) > 0
 }
@@ -211,6 +214,7 @@ type shardFeed struct {
 	handle         *Handle
 	last           uint64
 	exceptionsOnly bool
+	omitOnTime     bool
 	// awaited ends the reading after the page that is on its way.
 	awaited atomic.Bool
 	// filled is not nil while pages are being read. The fields below it belong to that reading until it has sent its result.
@@ -326,7 +330,7 @@ func (s *shardFeed) fill(ctx context.Context) error {
 		asked := to // Calls that are not waited for may outlive this turn.
 		page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
 			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{
-				Pass: authToken, Shard: from.Shard, From: from.message(), ToCycle: asked, ExceptionsOnly: s.exceptionsOnly,
+				Pass: authToken, Shard: from.Shard, From: from.message(), ToCycle: asked, ExceptionsOnly: s.exceptionsOnly, OmitOnTime: s.omitOnTime,
 			})
 		})
 		switch {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"maps"
 	"math/big"
 	"slices"
 	"time"
@@ -36,6 +37,7 @@ type Funding struct {
 	handle   *Handle
 	progress func(int)
 	batches  []uint64 // by shard
+	from     Cursor
 	// early has the later settlement dates that are due by Day, each with the last cycle whose obligations that is for.
 	early map[protocol.Date]uint64
 	// overtaken says that a cycle was committed during the read, and that its new trades are therefore in doubt.
@@ -195,17 +197,22 @@ type Risk struct {
 // Under the "member" rule it would be all of the member's. They are read again, not kept in memory.
 func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 	short, anyShort := map[string]bool{}, ""
+	only := &pb.Sieve{Held: true, Carried: true, DueBy: uint32(slices.Max(append(slices.Collect(maps.Keys(f.early)), f.Day)))}
 	for _, need := range slices.Backward(f.Needs) {
 		if need.Short.Sign() > 0 {
 			short[need.Asset] = true
 			anyShort = need.Asset
+			only.Owing = append(only.Owing, need.Asset)
 		}
 	}
 	if f.handle.client.Network().Exclusion != protocol.ExcludeMember {
 		anyShort = ""
 	}
+	if anyShort != "" || len(only.Owing) > api.MaxRows {
+		only = nil
+	}
 	return func(yield func(Risk, error) bool) {
-		for o, err := range f.obligations(ctx) {
+		for o, err := range f.obligations(ctx, only) {
 			if err != nil {
 				yield(Risk{}, err)
 				return
@@ -236,7 +243,7 @@ func (f *Funding) Held(ctx context.Context) iter.Seq2[Outcome, error] {
 		if f.OnHold == 0 {
 			return
 		}
-		for o, err := range f.obligations(ctx) {
+		for o, err := range f.obligations(ctx, &pb.Sieve{Held: true}) {
 			if (err != nil || o.OnHoldBy != 0) && !yield(o, err) {
 				return
 			}
@@ -245,49 +252,18 @@ func (f *Funding) Held(ctx context.Context) iter.Seq2[Outcome, error] {
 }
 
 // All yields every obligation that was counted, whenever it is due.
-func (f *Funding) All(ctx context.Context) iter.Seq2[Outcome, error] { return f.obligations(ctx) }
+func (f *Funding) All(ctx context.Context) iter.Seq2[Outcome, error] { return f.obligations(ctx, nil) }
 
-// obligations yields all that were counted. It ends after yielding an error.
-func (f *Funding) obligations(ctx context.Context) iter.Seq2[Outcome, error] {
-	return func(yield func(Outcome, error) bool) {
-		more := true
-		for shard := uint32(0); more && int(shard) < len(f.batches); shard++ {
-			err := f.unsettled(ctx, shard, func(some []Outcome) bool {
-				for i := 0; more && i < len(some); i++ {
-					some[i].Next = Cursor{}
-					more = yield(some[i], nil)
-				}
-				return more
-			})
-			if err != nil {
-				yield(Outcome{}, err)
-				return
-			}
-		}
-	}
+// From returns the same funding, whose lists begin at the Next of an obligation in any list of open ones.
+func (f *Funding) From(next Cursor) *Funding {
+	later := *f
+	later.from = next
+	return &later
 }
 
-// unsettled visits one shard's pages for as long as more are wanted.
-func (f *Funding) unsettled(ctx context.Context, shard uint32, visit func([]Outcome) (more bool)) error {
-	for next, tries := (Cursor{Cycle: f.After}), 0; next.Cycle == f.After; {
-		from := next
-		page, err := f.handle.agreeOnPage(ctx, shard, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
-			return n.feed.GetUnsettled(ctx, &pb.GetUnsettledRequest{Pass: authToken, Shard: shard, From: from.message(), ToBatch: f.batches[shard]})
-		})
-		switch {
-		case err != nil:
-			return err
-		case page.early:
-			_ = idle.For(ctx, backoff(tries)) // The next poll says so, if the context has ended.
-			tries++
-		case !visit(page.outcomes):
-			return nil
-		default:
-			next = page.next
-			f.progress(len(page.outcomes))
-		}
-	}
-	return nil
+// obligations yields all that were counted, or at least those that a sieve picks.
+func (f *Funding) obligations(ctx context.Context, only *pb.Sieve) iter.Seq2[Outcome, error] {
+	return f.handle.listOpen(ctx, openList{after: f.After, batches: f.batches, from: f.from, only: only, progress: f.progress})
 }
 
 // lastBatches returns a batch of each shard that an honest authority has reached, and that includes the point which the read asks for.

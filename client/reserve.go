@@ -174,12 +174,17 @@ type reservationPage struct {
 // page, which may lag like any read. Pages are read at different moments: a reservation that is open
 // at all of those is listed exactly once, and one that is made or ended meanwhile may be missing.
 func (h *Handle) Reservations(ctx context.Context, holder string) iter.Seq2[OpenReservation, error] {
+	return h.ReservationsAfter(ctx, holder, "", "")
+}
+
+// ReservationsAfter is [Handle.Reservations] from after the one that a member has made with an id.
+func (h *Handle) ReservationsAfter(ctx context.Context, holder, member, id string) iter.Seq2[OpenReservation, error] {
 	return func(yield func(OpenReservation, error) bool) {
-		if !carriable(holder) {
+		if !carriable(holder) || !carriable(member) || !carriable(id) {
 			yield(OpenReservation{}, &RefusedError{Reason: protocol.UnknownMember})
 			return
 		}
-		var last protocol.Request
+		last := protocol.Request{Member: member, ID: id}
 		for more := true; more; {
 			page, err := h.reservationsAfter(ctx, holder, last)
 			if err != nil {

@@ -247,6 +247,35 @@ type SideQuery struct {
 	// MostEach, unless it is zero, lists only about so many of the oldest for each other party in each shard.
 	// One member's flood of allegements then hides nobody else's.
 	MostEach int
+	// From is where to begin. [Handle.SideCursorAfter] makes it of a side in the same list.
+	From SideCursor
+}
+
+// A SideCursor is a place in a list of unmatched sides. The zero one is the beginning.
+type SideCursor struct {
+	shard int
+	sideCursor
+}
+
+// SideCursorAfter returns the place after a side that a list has yielded.
+func (h *Handle) SideCursorAfter(s SideStatus) SideCursor {
+	net := h.client.Network()
+	other, _ := net.Member(s.Name(s.PartyOf(h.name).Other())) // The list has learnt of that member.
+	return SideCursor{shard: net.Shard(&s.Identity), sideCursor: sideCursor{other: other, number: s.number + 1}}
+}
+
+// String writes the cursor as three numbers with dots between.
+func (c SideCursor) String() string { return fmt.Sprintf("%d.%d.%d", c.shard, c.other, c.number) }
+
+// UnmarshalText undoes String.
+func (c *SideCursor) UnmarshalText(text []byte) error {
+	var got SideCursor
+	_, _ = fmt.Sscanf(string(text), "%d.%d.%d", &got.shard, &got.other, &got.number) // The text is compared below.
+	if string(text) != got.String() || got.shard < 0 {
+		return fmt.Errorf("%q is no cursor of a list of sides", text)
+	}
+	*c = got
+	return nil
 }
 
 // UnmatchedSides lists the member's own unmatched sides: shard by shard, then by the other party, oldest first. Three authorities
@@ -283,8 +312,12 @@ func (h *Handle) listSides(ctx context.Context, q SideQuery, allegements bool) i
 				return
 			}
 		}
-		for shard := range h.client.Network().Shards {
-			for from := (sideCursor{other: first}); from != endOfSides; {
+		for shard := q.From.shard; shard < h.client.Network().Shards; shard++ {
+			from := sideCursor{other: first}
+			if shard == q.From.shard && (q.With == "" || q.From.other == first) {
+				from = q.From.sideCursor
+			}
+			for from != endOfSides {
 				page, next, err := h.pageOfSides(ctx, sideList{SideQuery: q, allegements: allegements, shard: shard}, from)
 				if err != nil {
 					yield(SideStatus{}, err)

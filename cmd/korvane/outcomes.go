@@ -159,8 +159,8 @@ up to the last cycle that has settled. Three authorities agree on each.
 Every row has a cursor ("next", in JSON and CSV). Give the last that you have dealt with
 as --from, and you get exactly the rest, whichever nodes have come or gone meanwhile.
 
-With millions of obligations in a cycle, use --exceptions. It leaves out all that settled in
-the cycle for which they were acknowledged, and only counts them. Or divide the list among
+With millions of obligations in a cycle, use --exceptions. It leaves out what waits for its
+date, and only counts what settles in the first cycle that tries it. Or divide the list among
 several commands with --shards, each with a cursor of its own. A venue can list only exceptions.`,
 		Example: `  korvane outcomes --member M0001 --from 12 --to 15
   korvane outcomes --member M0001 --from 15.0.14.40 --follow --json
@@ -200,7 +200,7 @@ several commands with --shards, each with a cursor of its own. A venue can list 
 		}
 		out := c.table(statement.OutcomeColumns)
 		read := func(ctx context.Context, last uint64, moved func()) error {
-			for page, err := range c.Feed(ctx, client.Selection{From: from, Last: last, ExceptionsOnly: exceptions, Shards: selected}) {
+			for page, err := range c.Feed(ctx, client.Selection{From: from, Last: last, ExceptionsOnly: exceptions, OmitOnTime: true, Shards: selected}) {
 				for i := range page.Outcomes {
 					o := &page.Outcomes[i]
 					out.add(outcomeJSON(o), func() []string { return statement.OutcomeRow(o) }, func(w io.Writer) {
@@ -212,7 +212,7 @@ several commands with --shards, each with a cursor of its own. A venue can list 
 				}
 				// A count would be partial for a cycle in the middle of which the list began.
 				if cycle := page.Next.Cycle - 1; exceptions && len(page.Outcomes) == 0 && (cycle > start || whole) {
-					fmt.Fprintf(cmd.ErrOrStderr(), "Cycle %d settled %d more that were acknowledged for it.\n", cycle, page.Unlisted)
+					fmt.Fprintf(cmd.ErrOrStderr(), "Cycle %d settled %d more on time.\n", cycle, page.Unlisted)
 				}
 				from = page.Next
 				reached.Store(from.Cycle)

@@ -50,7 +50,7 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 	flags.Uint32Var(&day, "day", 0, "the day, as `YYYYMMDD`")
 	flags.StringSliceVar(&formats, "format", []string{"csv"}, "which to write, or all")
 	flags.StringVar(&dir, "out", "", "the `folder` to make (default MEMBER-cycle-N, or MEMBER-day-YYYYMMDD)")
-	flags.BoolVar(&exceptions, "exceptions", false, "leave what settled in its first cycle out of outcomes.csv and sese.025")
+	flags.BoolVar(&exceptions, "exceptions", false, "leave what settled on time, or waits for its date, out of outcomes.csv and sese.025")
 	cmd.MarkFlagsOneRequired("cycle", "day")
 	cmd.MarkFlagsMutuallyExclusive("cycle", "day")
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {

@@ -92,7 +92,7 @@ func (x Movement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Movement_Kind.Descriptor instead.
 func (Movement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14, 0}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // A place in one member's outcomes in one shard. They are in the order of these fields.
@@ -340,8 +340,11 @@ type GetOutcomesRequest struct {
 	// List only what was put by for its date, carried, rejected or settled late, and count the rest. Such a page ends with its cycle.
 	// A venue may ask this about its own trades, and an authority's operator about every member's.
 	ExceptionsOnly bool `protobuf:"varint,5,opt,name=exceptions_only,json=exceptionsOnly,proto3" json:"exceptions_only,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With exceptions_only, also leave out that an obligation was put by for its date, and count it if it settles in the first cycle
+	// that tries it. An authority of an earlier release lists both.
+	OmitOnTime    bool `protobuf:"varint,6,opt,name=omit_on_time,json=omitOnTime,proto3" json:"omit_on_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOutcomesRequest) Reset() {
@@ -405,6 +408,13 @@ func (x *GetOutcomesRequest) GetToCycle() uint64 {
 func (x *GetOutcomesRequest) GetExceptionsOnly() bool {
 	if x != nil {
 		return x.ExceptionsOnly
+	}
+	return false
+}
+
+func (x *GetOutcomesRequest) GetOmitOnTime() bool {
+	if x != nil {
+		return x.OmitOnTime
 	}
 	return false
 }
@@ -489,7 +499,9 @@ type GetUnsettledRequest struct {
 	// Start here. Its cycle is the committed one after which to look, which may be 0.
 	From *Cursor `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	// Count only what was saved, or cancelled, by this batch of the shard.
-	ToBatch       uint64 `protobuf:"varint,4,opt,name=to_batch,json=toBatch,proto3" json:"to_batch,omitempty"`
+	ToBatch uint64 `protobuf:"varint,4,opt,name=to_batch,json=toBatch,proto3" json:"to_batch,omitempty"`
+	// List only these, up to 1,024 to a page. An authority of an earlier release lists them all.
+	Only          *Sieve `protobuf:"bytes,5,opt,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +564,104 @@ func (x *GetUnsettledRequest) GetToBatch() uint64 {
 	return 0
 }
 
+func (x *GetUnsettledRequest) GetOnly() *Sieve {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+// A sieve picks the open obligations of which any of its first five fields is true. The first three are found without reading any others.
+type Sieve struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either party holds it.
+	Held bool `protobuf:"varint,1,opt,name=held,proto3" json:"held,omitempty"`
+	// A cycle has left it out.
+	Carried bool `protobuf:"varint,2,opt,name=carried,proto3" json:"carried,omitempty"`
+	// The counterparty has asked to cancel it.
+	CancellationRequested bool `protobuf:"varint,3,opt,name=cancellation_requested,json=cancellationRequested,proto3" json:"cancellation_requested,omitempty"`
+	// It takes from the caller's account in one of these assets.
+	Owing []string `protobuf:"bytes,4,rep,name=owing,proto3" json:"owing,omitempty"`
+	// It has this trade id or reference.
+	Text string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	// Unless this is 0, none is picked that has a later settlement date.
+	DueBy         uint32 `protobuf:"varint,6,opt,name=due_by,json=dueBy,proto3" json:"due_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sieve) Reset() {
+	*x = Sieve{}
+	mi := &file_korvane_v1_office_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sieve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sieve) ProtoMessage() {}
+
+func (x *Sieve) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sieve.ProtoReflect.Descriptor instead.
+func (*Sieve) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Sieve) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Sieve) GetCarried() bool {
+	if x != nil {
+		return x.Carried
+	}
+	return false
+}
+
+func (x *Sieve) GetCancellationRequested() bool {
+	if x != nil {
+		return x.CancellationRequested
+	}
+	return false
+}
+
+func (x *Sieve) GetOwing() []string {
+	if x != nil {
+		return x.Owing
+	}
+	return nil
+}
+
+func (x *Sieve) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Sieve) GetDueBy() uint32 {
+	if x != nil {
+		return x.DueBy
+	}
+	return 0
+}
+
 type GetUnsettledResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 4,096, waiting, carried or pending, oldest first. Those whose cancellation is sure to win are left out.
@@ -566,7 +676,7 @@ type GetUnsettledResponse struct {
 
 func (x *GetUnsettledResponse) Reset() {
 	*x = GetUnsettledResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[6]
+	mi := &file_korvane_v1_office_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +688,7 @@ func (x *GetUnsettledResponse) String() string {
 func (*GetUnsettledResponse) ProtoMessage() {}
 
 func (x *GetUnsettledResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[6]
+	mi := &file_korvane_v1_office_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +701,7 @@ func (x *GetUnsettledResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUnsettledResponse.ProtoReflect.Descriptor instead.
 func (*GetUnsettledResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{6}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetUnsettledResponse) GetOutcomes() []*Outcome {
@@ -625,7 +735,7 @@ type GetLastBatchRequest struct {
 
 func (x *GetLastBatchRequest) Reset() {
 	*x = GetLastBatchRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[7]
+	mi := &file_korvane_v1_office_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +747,7 @@ func (x *GetLastBatchRequest) String() string {
 func (*GetLastBatchRequest) ProtoMessage() {}
 
 func (x *GetLastBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[7]
+	mi := &file_korvane_v1_office_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +760,7 @@ func (x *GetLastBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLastBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetLastBatchRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{7}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetLastBatchRequest) GetPass() *Pass {
@@ -679,7 +789,7 @@ type GetLastBatchResponse struct {
 
 func (x *GetLastBatchResponse) Reset() {
 	*x = GetLastBatchResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[8]
+	mi := &file_korvane_v1_office_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +801,7 @@ func (x *GetLastBatchResponse) String() string {
 func (*GetLastBatchResponse) ProtoMessage() {}
 
 func (x *GetLastBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[8]
+	mi := &file_korvane_v1_office_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +814,7 @@ func (x *GetLastBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLastBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetLastBatchResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{8}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetLastBatchResponse) GetBatch() uint64 {
@@ -732,7 +842,7 @@ type GetBalancesRequest struct {
 
 func (x *GetBalancesRequest) Reset() {
 	*x = GetBalancesRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[9]
+	mi := &file_korvane_v1_office_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +854,7 @@ func (x *GetBalancesRequest) String() string {
 func (*GetBalancesRequest) ProtoMessage() {}
 
 func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[9]
+	mi := &file_korvane_v1_office_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +867,7 @@ func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalancesRequest.ProtoReflect.Descriptor instead.
 func (*GetBalancesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{9}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBalancesRequest) GetPass() *Pass {
@@ -784,7 +894,7 @@ type GetBalancesResponse struct {
 
 func (x *GetBalancesResponse) Reset() {
 	*x = GetBalancesResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[10]
+	mi := &file_korvane_v1_office_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +906,7 @@ func (x *GetBalancesResponse) String() string {
 func (*GetBalancesResponse) ProtoMessage() {}
 
 func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[10]
+	mi := &file_korvane_v1_office_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +919,7 @@ func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalancesResponse.ProtoReflect.Descriptor instead.
 func (*GetBalancesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{10}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetBalancesResponse) GetBalances() []*Balance {
@@ -832,7 +942,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_korvane_v1_office_proto_msgTypes[11]
+	mi := &file_korvane_v1_office_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +954,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[11]
+	mi := &file_korvane_v1_office_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +967,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{11}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Balance) GetAsset() string {
@@ -895,7 +1005,7 @@ type GetMovementsRequest struct {
 
 func (x *GetMovementsRequest) Reset() {
 	*x = GetMovementsRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[12]
+	mi := &file_korvane_v1_office_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1017,7 @@ func (x *GetMovementsRequest) String() string {
 func (*GetMovementsRequest) ProtoMessage() {}
 
 func (x *GetMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[12]
+	mi := &file_korvane_v1_office_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1030,7 @@ func (x *GetMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMovementsRequest.ProtoReflect.Descriptor instead.
 func (*GetMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{12}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetMovementsRequest) GetPass() *Pass {
@@ -964,7 +1074,7 @@ type GetMovementsResponse struct {
 
 func (x *GetMovementsResponse) Reset() {
 	*x = GetMovementsResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[13]
+	mi := &file_korvane_v1_office_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1086,7 @@ func (x *GetMovementsResponse) String() string {
 func (*GetMovementsResponse) ProtoMessage() {}
 
 func (x *GetMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[13]
+	mi := &file_korvane_v1_office_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1099,7 @@ func (x *GetMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMovementsResponse.ProtoReflect.Descriptor instead.
 func (*GetMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetMovementsResponse) GetMovements() []*Movement {
@@ -1038,7 +1148,7 @@ type Movement struct {
 
 func (x *Movement) Reset() {
 	*x = Movement{}
-	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	mi := &file_korvane_v1_office_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1160,7 @@ func (x *Movement) String() string {
 func (*Movement) ProtoMessage() {}
 
 func (x *Movement) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	mi := &file_korvane_v1_office_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1173,7 @@ func (x *Movement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Movement.ProtoReflect.Descriptor instead.
 func (*Movement) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Movement) GetCycle() uint64 {
@@ -1141,7 +1251,7 @@ type GetFinalityRequest struct {
 
 func (x *GetFinalityRequest) Reset() {
 	*x = GetFinalityRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	mi := &file_korvane_v1_office_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1263,7 @@ func (x *GetFinalityRequest) String() string {
 func (*GetFinalityRequest) ProtoMessage() {}
 
 func (x *GetFinalityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	mi := &file_korvane_v1_office_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1276,7 @@ func (x *GetFinalityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalityRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalityRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetFinalityRequest) GetPass() *Pass {
@@ -1202,7 +1312,7 @@ type GetFinalityResponse struct {
 
 func (x *GetFinalityResponse) Reset() {
 	*x = GetFinalityResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[16]
+	mi := &file_korvane_v1_office_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1324,7 @@ func (x *GetFinalityResponse) String() string {
 func (*GetFinalityResponse) ProtoMessage() {}
 
 func (x *GetFinalityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[16]
+	mi := &file_korvane_v1_office_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1337,7 @@ func (x *GetFinalityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalityResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalityResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetFinalityResponse) GetAppliedMs() []int64 {
@@ -1270,23 +1380,33 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12%\n" +
 	"\x0etrade_quantity\x18\x03 \x01(\x04R\rtradeQuantity\x12\x1d\n" +
 	"\n" +
-	"trade_cash\x18\x04 \x01(\x04R\ttradeCash\"\xbc\x01\n" +
+	"trade_cash\x18\x04 \x01(\x04R\ttradeCash\"\xde\x01\n" +
 	"\x12GetOutcomesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12&\n" +
 	"\x04from\x18\x03 \x01(\v2\x12.korvane.v1.CursorR\x04from\x12\x19\n" +
 	"\bto_cycle\x18\x04 \x01(\x04R\atoCycle\x12'\n" +
-	"\x0fexceptions_only\x18\x05 \x01(\bR\x0eexceptionsOnly\"\xa0\x01\n" +
+	"\x0fexceptions_only\x18\x05 \x01(\bR\x0eexceptionsOnly\x12 \n" +
+	"\fomit_on_time\x18\x06 \x01(\bR\n" +
+	"omitOnTime\"\xa0\x01\n" +
 	"\x13GetOutcomesResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.korvane.v1.OutcomeR\boutcomes\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.korvane.v1.CursorR\x04next\x12\x14\n" +
 	"\x05early\x18\x03 \x01(\bR\x05early\x12\x1a\n" +
-	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\x94\x01\n" +
+	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xbb\x01\n" +
 	"\x13GetUnsettledRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12&\n" +
 	"\x04from\x18\x03 \x01(\v2\x12.korvane.v1.CursorR\x04from\x12\x19\n" +
-	"\bto_batch\x18\x04 \x01(\x04R\atoBatch\"\x85\x01\n" +
+	"\bto_batch\x18\x04 \x01(\x04R\atoBatch\x12%\n" +
+	"\x04only\x18\x05 \x01(\v2\x11.korvane.v1.SieveR\x04only\"\xad\x01\n" +
+	"\x05Sieve\x12\x12\n" +
+	"\x04held\x18\x01 \x01(\bR\x04held\x12\x18\n" +
+	"\acarried\x18\x02 \x01(\bR\acarried\x125\n" +
+	"\x16cancellation_requested\x18\x03 \x01(\bR\x15cancellationRequested\x12\x14\n" +
+	"\x05owing\x18\x04 \x03(\tR\x05owing\x12\x12\n" +
+	"\x04text\x18\x05 \x01(\tR\x04text\x12\x15\n" +
+	"\x06due_by\x18\x06 \x01(\rR\x05dueBy\"\x85\x01\n" +
 	"\x14GetUnsettledResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.korvane.v1.OutcomeR\boutcomes\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.korvane.v1.CursorR\x04next\x12\x14\n" +
@@ -1367,7 +1487,7 @@ func file_korvane_v1_office_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_office_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_korvane_v1_office_proto_goTypes = []any{
 	(Movement_Kind)(0),           // 0: korvane.v1.Movement.Kind
 	(*Cursor)(nil),               // 1: korvane.v1.Cursor
@@ -1376,57 +1496,59 @@ var file_korvane_v1_office_proto_goTypes = []any{
 	(*GetOutcomesRequest)(nil),   // 4: korvane.v1.GetOutcomesRequest
 	(*GetOutcomesResponse)(nil),  // 5: korvane.v1.GetOutcomesResponse
 	(*GetUnsettledRequest)(nil),  // 6: korvane.v1.GetUnsettledRequest
-	(*GetUnsettledResponse)(nil), // 7: korvane.v1.GetUnsettledResponse
-	(*GetLastBatchRequest)(nil),  // 8: korvane.v1.GetLastBatchRequest
-	(*GetLastBatchResponse)(nil), // 9: korvane.v1.GetLastBatchResponse
-	(*GetBalancesRequest)(nil),   // 10: korvane.v1.GetBalancesRequest
-	(*GetBalancesResponse)(nil),  // 11: korvane.v1.GetBalancesResponse
-	(*Balance)(nil),              // 12: korvane.v1.Balance
-	(*GetMovementsRequest)(nil),  // 13: korvane.v1.GetMovementsRequest
-	(*GetMovementsResponse)(nil), // 14: korvane.v1.GetMovementsResponse
-	(*Movement)(nil),             // 15: korvane.v1.Movement
-	(*GetFinalityRequest)(nil),   // 16: korvane.v1.GetFinalityRequest
-	(*GetFinalityResponse)(nil),  // 17: korvane.v1.GetFinalityResponse
-	(*Obligation)(nil),           // 18: korvane.v1.Obligation
-	(*Status)(nil),               // 19: korvane.v1.Status
-	(*Pass)(nil),                 // 20: korvane.v1.Pass
+	(*Sieve)(nil),                // 7: korvane.v1.Sieve
+	(*GetUnsettledResponse)(nil), // 8: korvane.v1.GetUnsettledResponse
+	(*GetLastBatchRequest)(nil),  // 9: korvane.v1.GetLastBatchRequest
+	(*GetLastBatchResponse)(nil), // 10: korvane.v1.GetLastBatchResponse
+	(*GetBalancesRequest)(nil),   // 11: korvane.v1.GetBalancesRequest
+	(*GetBalancesResponse)(nil),  // 12: korvane.v1.GetBalancesResponse
+	(*Balance)(nil),              // 13: korvane.v1.Balance
+	(*GetMovementsRequest)(nil),  // 14: korvane.v1.GetMovementsRequest
+	(*GetMovementsResponse)(nil), // 15: korvane.v1.GetMovementsResponse
+	(*Movement)(nil),             // 16: korvane.v1.Movement
+	(*GetFinalityRequest)(nil),   // 17: korvane.v1.GetFinalityRequest
+	(*GetFinalityResponse)(nil),  // 18: korvane.v1.GetFinalityResponse
+	(*Obligation)(nil),           // 19: korvane.v1.Obligation
+	(*Status)(nil),               // 20: korvane.v1.Status
+	(*Pass)(nil),                 // 21: korvane.v1.Pass
 }
 var file_korvane_v1_office_proto_depIdxs = []int32{
-	18, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
-	19, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
+	19, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
+	20, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
 	3,  // 2: korvane.v1.Outcome.part_of:type_name -> korvane.v1.PartOf
-	20, // 3: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
+	21, // 3: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
 	1,  // 4: korvane.v1.GetOutcomesRequest.from:type_name -> korvane.v1.Cursor
 	2,  // 5: korvane.v1.GetOutcomesResponse.outcomes:type_name -> korvane.v1.Outcome
 	1,  // 6: korvane.v1.GetOutcomesResponse.next:type_name -> korvane.v1.Cursor
-	20, // 7: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
+	21, // 7: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
 	1,  // 8: korvane.v1.GetUnsettledRequest.from:type_name -> korvane.v1.Cursor
-	2,  // 9: korvane.v1.GetUnsettledResponse.outcomes:type_name -> korvane.v1.Outcome
-	1,  // 10: korvane.v1.GetUnsettledResponse.next:type_name -> korvane.v1.Cursor
-	20, // 11: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
-	20, // 12: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
-	12, // 13: korvane.v1.GetBalancesResponse.balances:type_name -> korvane.v1.Balance
-	20, // 14: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
-	15, // 15: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
-	0,  // 16: korvane.v1.Movement.kind:type_name -> korvane.v1.Movement.Kind
-	20, // 17: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
-	4,  // 18: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
-	6,  // 19: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
-	8,  // 20: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
-	10, // 21: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
-	13, // 22: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
-	16, // 23: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
-	5,  // 24: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
-	7,  // 25: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
-	9,  // 26: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
-	11, // 27: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
-	14, // 28: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
-	17, // 29: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 9: korvane.v1.GetUnsettledRequest.only:type_name -> korvane.v1.Sieve
+	2,  // 10: korvane.v1.GetUnsettledResponse.outcomes:type_name -> korvane.v1.Outcome
+	1,  // 11: korvane.v1.GetUnsettledResponse.next:type_name -> korvane.v1.Cursor
+	21, // 12: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
+	21, // 13: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
+	13, // 14: korvane.v1.GetBalancesResponse.balances:type_name -> korvane.v1.Balance
+	21, // 15: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
+	16, // 16: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
+	0,  // 17: korvane.v1.Movement.kind:type_name -> korvane.v1.Movement.Kind
+	21, // 18: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
+	4,  // 19: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
+	6,  // 20: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
+	9,  // 21: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
+	11, // 22: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
+	14, // 23: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
+	17, // 24: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
+	5,  // 25: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
+	8,  // 26: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
+	10, // 27: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
+	12, // 28: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
+	15, // 29: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
+	18, // 30: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
+	25, // [25:31] is the sub-list for method output_type
+	19, // [19:25] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_office_proto_init() }
@@ -1441,7 +1563,7 @@ func file_korvane_v1_office_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_office_proto_rawDesc), len(file_korvane_v1_office_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -64,39 +64,51 @@ func ReadUnsettled(r *wire.Reader) Unsettled {
 }
 
 // A Funding sums one member's unsettled obligations by the rules with which the coming cycles will try them. Nothing is decided by it.
+//
+// Obligations can be taken out again, and the sums can pass from one committed cycle to another. So they can be kept as trades come and go.
 type Funding struct {
 	net     *protocol.Network
 	member  protocol.Member
 	settled uint64
 	bars    lastBars
 	groups  map[fundingKey]*fundingGroup
-	onHold  uint64
-	size    int
 }
 
 // A fundingKey is what some obligations have in common, if they fall due together and are in doubt together.
 type fundingKey struct {
-	// tried is the first cycle without a commit in which they are due.
-	tried uint64
-	date  protocol.Date
+	date protocol.Date
+	// first is their first cycle, unless that has been committed.
 	first uint64
 	// limited says that their first cycle has yet to hold them against a venue's mandates, or the limits of dated obligations.
 	limited, dated bool
-	// closes says that they are closes of repos, which fall due at a time and not on a date.
-	closes bool
-	venue  protocol.Venue
+	venue          protocol.Venue
+	// closeMS is set for the closes of repos, which fall due at a time and not on a date.
+	closeMS uint64
+}
+
+// tried returns the first cycle without a commit in which a group is due.
+func (f *Funding) tried(key fundingKey) uint64 {
+	cycle := f.net.FirstCycleFrom(max(key.first, f.settled+1), key.date)
+	if key.closeMS != 0 {
+		return f.net.FirstCycleAt(cycle, time.UnixMilli(int64(key.closeMS)))
+	}
+	return cycle
 }
 
 type fundingGroup struct {
-	obligations uint64
-	flows       map[protocol.Asset]flow
+	obligations, onHold uint64
+	flows               map[protocol.Asset]flow
 }
 
 // A flow is what goes out of one account, and what comes in. Doubtful is what comes in besides, unless a limit rejects it.
-type flow struct{ out, in, doubtful wide.Uint }
+type flow struct {
+	out, in, doubtful wide.Uint
+	// obligations counts those that move the account, even if nothing may be counted on.
+	obligations uint64
+}
 
 func (f flow) plus(other flow) flow {
-	return flow{out: f.out.Plus(other.out), in: f.in.Plus(other.in), doubtful: f.doubtful.Plus(other.doubtful)}
+	return flow{out: f.out.Plus(other.out), in: f.in.Plus(other.in), doubtful: f.doubtful.Plus(other.doubtful), obligations: f.obligations + other.obligations}
 }
 
 func groupAt[K comparable](groups map[K]*fundingGroup, key K) *fundingGroup {
@@ -113,60 +125,123 @@ func NewFunding(net *protocol.Network, member protocol.Member, settled uint64) *
 }
 
 // Size returns about how many bytes of memory the sums take.
-func (f *Funding) Size() int { return 128*f.size + 640*len(f.groups) }
+func (f *Funding) Size() (bytes int) {
+	for _, group := range f.groups {
+		bytes += 640 + 128*len(group.flows)
+	}
+	return bytes
+}
 
-// Add counts an obligation. It reports false if that has a name which the configuration version lacks.
-func (f *Funding) Add(u *Unsettled) (known bool) {
+// Counted says how an obligation went into the sums, which is all that they need to take it out again. It is never zero.
+type Counted uint8
+
+// The bits of a Counted.
+const (
+	countedAtAll Counted = 1 << iota
+	// CountedOnHold says that a party holds it.
+	CountedOnHold
+	countedNew      // Its first cycle had no commit.
+	countedMoves    // It has flows.
+	countedProceeds // What it brings in may be counted on.
+)
+
+// Add counts an obligation. It returns zero if that has a name which the configuration version lacks.
+func (f *Funding) Add(u *Unsettled) Counted {
 	if !knowsTerms(f.net, u.Terms) || int(u.Venue) > len(f.net.Venues) {
-		return false
+		return 0
 	}
-	key := fundingKey{tried: f.net.FirstCycleFrom(max(u.FirstCycle, f.settled+1), u.SettlementDate), date: u.SettlementDate}
-	barred := f.bars.reasonFrom(u.FirstCycle, u.Terms, u.Venue) != protocol.OK
-	if u.CloseMS != 0 {
-		key.tried = f.net.FirstCycleAt(key.tried, time.UnixMilli(int64(u.CloseMS)))
-		key.closes = true
-		// Its proceeds are not counted on if a hold may yet keep its open from settling.
-		barred = u.HeldBy != 0 || (*cycleRules)(f.net).barOf(u.Terms) != protocol.OK
-		u = &Unsettled{Terms: u.Terms}
-	}
+	how := countedAtAll
 	if u.FirstCycle > f.settled {
+		how |= countedNew
+	}
+	if u.CloseMS == 0 {
+		how |= f.ruleOn(u, keyOf(u, how))
+	} else if u.HeldBy == 0 && (*cycleRules)(f.net).barOf(u.Terms) == protocol.OK {
+		how |= countedMoves | countedProceeds
+	} else {
+		how |= countedMoves // A close's proceeds are not counted on if a hold may yet keep its open from settling.
+	}
+
+	group := groupAt(f.groups, keyOf(u, how))
+	group.obligations++
+	if how&CountedOnHold != 0 {
+		group.onHold++
+	}
+	f.eachFlow(u, how, func(asset protocol.Asset, part flow) { group.flows[asset] = group.flows[asset].plus(part) })
+	return how
+}
+
+// ruleOn says how an obligation counts that is no close of a repo.
+func (f *Funding) ruleOn(u *Unsettled, key fundingKey) (how Counted) {
+	if u.HeldBy != 0 {
+		how |= CountedOnHold
+	}
+	own := protocol.BuyerParty
+	if u.Terms.Seller == f.member {
+		own = protocol.SellerParty
+	}
+	// A cycle that was cut before the last hold or release goes by the holds before it, which may have been any.
+	holdsApply := u.HeldSince == 0 || u.HeldSince <= f.tried(key)
+	if u.HeldBy&own == 0 || !holdsApply {
+		how |= countedMoves
+	}
+	// What is barred must still be funded, since an attempt that had already begun may settle it.
+	if u.HeldBy == 0 && holdsApply && !u.Queued && f.bars.reasonFrom(u.FirstCycle, u.Terms, u.Venue) == protocol.OK {
+		how |= countedProceeds
+	}
+	return how
+}
+
+// Remove takes out an obligation that Add has counted. Its holds and its queue may have changed since.
+func (f *Funding) Remove(u *Unsettled, how Counted) {
+	key := keyOf(u, how)
+	group := f.groups[key]
+	group.obligations--
+	if how&CountedOnHold != 0 {
+		group.onHold--
+	}
+	f.eachFlow(u, how, func(asset protocol.Asset, part flow) {
+		sums := group.flows[asset]
+		group.flows[asset] = flow{out: sums.out.Minus(part.out), in: sums.in.Minus(part.in), obligations: sums.obligations - 1}
+		if sums.obligations == 1 {
+			delete(group.flows, asset)
+		}
+	})
+	if group.obligations == 0 {
+		delete(f.groups, key)
+	}
+}
+
+func keyOf(u *Unsettled, how Counted) fundingKey {
+	key := fundingKey{date: u.SettlementDate, closeMS: u.CloseMS}
+	if how&countedNew != 0 {
 		key.first = u.FirstCycle
 		key.limited = u.Venue != 0 || u.Dated
 		key.dated = u.Dated
 		key.venue = u.Venue
 	}
-	group := groupAt(f.groups, key)
-	group.obligations++
-	if u.HeldBy != 0 {
-		f.onHold++
-	}
+	return key
+}
 
-	own := protocol.BuyerParty
-	gives := protocol.Leg{Account: protocol.AccountOf(f.member, protocol.Cash), Amount: u.Terms.Cash}
-	gets := protocol.Leg{Account: protocol.AccountOf(f.member, u.Terms.Security), Amount: u.Terms.Quantity}
+// eachFlow visits what an obligation adds to the member's accounts. A free delivery or a payment alone has only one flow.
+func (f *Funding) eachFlow(u *Unsettled, how Counted, visit func(protocol.Asset, flow)) {
+	if how&countedMoves == 0 {
+		return
+	}
+	given, got := protocol.Cash, u.Terms.Security
+	gives, gets := u.Terms.Cash, u.Terms.Quantity
 	if u.Terms.Seller == f.member {
-		own = protocol.SellerParty
+		given, got = got, given
 		gives, gets = gets, gives
 	}
-	// A cycle that was cut before the last hold or release goes by the holds before it, which may have been any.
-	holdsApply := u.HeldSince <= key.tried
-	if u.HeldBy&own != 0 && holdsApply {
-		return true
+	if gives > 0 {
+		visit(given, flow{out: wide.Of(gives), obligations: 1})
 	}
-	delivers, receives := gives.Amount > 0, gets.Amount > 0 // A free delivery or a payment alone has only one flow.
-	// What is barred must still be funded, since an attempt that had already begun may settle it.
-	if u.HeldBy != 0 || !holdsApply || u.Queued || barred {
-		gets.Amount = 0
+	if gets > 0 && how&countedProceeds != 0 {
+		visit(got, flow{in: wide.Of(gets), obligations: 1})
+	} else if gets > 0 {
+		visit(got, flow{obligations: 1})
 	}
-	f.size -= len(group.flows)
-	if delivers {
-		group.flows[gives.Account.Asset()] = group.flows[gives.Account.Asset()].plus(flow{out: wide.Of(gives.Amount)})
-	}
-	if receives {
-		group.flows[gets.Account.Asset()] = group.flows[gets.Account.Asset()].plus(flow{in: wide.Of(gets.Amount)})
-	}
-	f.size += len(group.flows)
-	return true
 }
 
 func knowsTerms(net *protocol.Network, o netting.Obligation) bool {
@@ -245,29 +320,31 @@ func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs
 	for key := range f.groups {
 		closed = max(closed, max(key.first, 1)-1) // A shard may be ahead of whoever told of the cuts.
 	}
-	needs := Needs{OnHold: f.onHold, Early: map[protocol.Date]uint64{}}
+	needs := Needs{Early: map[protocol.Date]uint64{}}
 	cycles, days := map[uint64]*fundingGroup{}, map[protocol.Date]map[uint64]*fundingGroup{}
 	for key, group := range f.groups {
 		var due *fundingGroup
+		tried := f.tried(key)
 		// A cycle that was cut too early keeps its day, with or without a repair of the schedule, and so tries an obligation before its date.
-		day, laterToday := min(key.date, protocol.DateOf(f.net.FallsDue(key.tried))), false
-		if key.closes {
-			day = max(today, protocol.DateOf(f.net.FallsDue(key.tried)))
-			laterToday = key.tried > closed+1
+		day, laterToday := min(key.date, protocol.DateOf(f.net.FallsDue(tried))), false
+		if key.closeMS != 0 {
+			day = max(today, protocol.DateOf(f.net.FallsDue(tried)))
+			laterToday = tried > closed+1
 		}
-		if day > today && key.tried > closed || laterToday {
+		if day > today && tried > closed || laterToday {
 			if days[day] == nil {
 				days[day] = map[uint64]*fundingGroup{}
 			}
-			due = groupAt(days[day], key.tried)
+			due = groupAt(days[day], tried)
 		} else {
-			due = groupAt(cycles, key.tried)
+			due = groupAt(cycles, tried)
 			if key.date > today {
-				needs.Early[key.date] = max(needs.Early[key.date], key.tried)
+				needs.Early[key.date] = max(needs.Early[key.date], tried)
 			}
 		}
 		doubted, overtaken := doubts.about(f.member, key)
 		needs.Overtaken = needs.Overtaken || overtaken && group.bringsAnything()
+		needs.OnHold += group.onHold
 		due.obligations += group.obligations
 		for asset, sums := range group.flows {
 			if doubted {

@@ -39,7 +39,7 @@ func dueOn(day protocol.Date) func(*Unsettled) {
 func fundingOf(t *testing.T, net *protocol.Network, settled uint64, obligations ...Unsettled) *Funding {
 	f := NewFunding(net, 0, settled)
 	for _, u := range obligations {
-		if read, err := wire.Parse(u.Append(nil), ReadUnsettled); err != nil || !f.Add(&read) {
+		if read, err := wire.Parse(u.Append(nil), ReadUnsettled); err != nil || f.Add(&read) == 0 {
 			t.Fatalf("%+v is not counted: %v", u, err)
 		}
 	}
@@ -192,7 +192,7 @@ func TestFundingSaysWhereADoubtHasRaisedWhatItAsksFor(t *testing.T) {
 func TestFundingRefusesNamesOfALaterConfigurationVersion(t *testing.T) {
 	f := NewFunding(cast.New().Net, 0, 0)
 	for _, u := range []Unsettled{{Venue: protocol.MaxVenues}, {Terms: netting.Obligation{Seller: math.MaxInt16}}, {Terms: netting.Obligation{Security: math.MaxInt16}}} {
-		if f.Add(&u) {
+		if f.Add(&u) != 0 {
 			t.Errorf("%+v is counted", u)
 		}
 	}

@@ -2,6 +2,8 @@ package authority
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +36,7 @@ type countKey struct {
 	configVersion uint32
 }
 
-// A count sums one member's unsettled obligations. That may take longer than a call may, so it outlives the calls that ask for it.
+// A count adds up one member's sums from all the shards. If they have not kept those, that may take longer than a call may, so it outlives the calls that ask for it.
 type count struct {
 	pages, obligations atomic.Uint64
 	expiry             *time.Timer
@@ -46,6 +48,7 @@ type count struct {
 
 // counts has those that are under way, and those that have lately been asked for.
 type counts struct {
+	sums   sumsCall
 	page   func(context.Context, shards.UnsettledRequest) (shards.UnsettledPage, error)
 	memory *eviction.Pool
 
@@ -54,8 +57,11 @@ type counts struct {
 	running map[protocol.Member]int
 }
 
-func newCounts(page func(context.Context, shards.UnsettledRequest) (shards.UnsettledPage, error)) *counts {
-	return &counts{page: page, memory: eviction.NewPool(allCountsBytes), byKey: map[countKey]*count{}, running: map[protocol.Member]int{}}
+// A sumsCall asks a shard for a member's sums. It fails with [shards.ErrNotHeld] if the shard's pages must be added up instead.
+type sumsCall func(context.Context, shards.UnsettledRequest) (feed.Sums, error)
+
+func newCounts(sums sumsCall, page func(context.Context, shards.UnsettledRequest) (shards.UnsettledPage, error)) *counts {
+	return &counts{sums: sums, page: page, memory: eviction.NewPool(allCountsBytes), byKey: map[countKey]*count{}, running: map[protocol.Member]int{}}
 }
 
 // of returns a member's count at a point, which it begins if need be. It returns nil if the member has too many under way.
@@ -99,16 +105,15 @@ func (all *counts) run(ctx context.Context, net *protocol.Network, key countKey,
 	name, settled := net.MemberName(key.member), key.point.At(api.CycleMark)
 	all.memory.Join(place, name, countOverhead)
 	var mu sync.Mutex
-	add := func(page shards.UnsettledPage) error {
+	// add has more of the sums counted, and notes the progress.
+	add := func(obligations uint64, count func() (known bool)) error {
 		mu.Lock()
 		defer mu.Unlock()
-		for i := range page.Obligations {
-			if !c.sums.Add(&page.Obligations[i]) {
-				return api.Error(protocol.NotReady) // The shard is a configuration version ahead.
-			}
+		if !count() {
+			return api.Error(protocol.NotReady) // The shard is a configuration version ahead.
 		}
 		c.pages.Add(1)
-		c.obligations.Add(uint64(len(page.Obligations)))
+		c.obligations.Add(obligations)
 		all.memory.Join(place, name, countOverhead+c.sums.Size())
 		return nil
 	}
@@ -117,21 +122,56 @@ func (all *counts) run(ctx context.Context, net *protocol.Network, key countKey,
 	for shard := range net.Shards {
 		readers.Go(func() error {
 			q := shards.UnsettledRequest{Caller: name, Member: key.member, Shard: shard, From: feed.Cursor{Cycle: settled}, Batch: key.point.At(api.BatchMark(shard))}
-			for q.From.Cycle == settled && reading.Err() == nil {
-				page, err := all.page(reading, q)
-				if err == nil {
-					err = add(page)
-				}
-				if err != nil {
-					return err
-				}
-				q.From = page.Next
+			err := all.addSums(reading, q, net.ConfigVersion, c.sums, add)
+			if errors.Is(err, shards.ErrNotHeld) {
+				return all.addPages(reading, q, c.sums, add)
 			}
-			return reading.Err()
+			return err
 		})
 	}
 	if err := readers.Wait(); err == nil || ctx.Err() == nil {
 		return err
 	}
 	return api.Error(protocol.RetryLater)
+}
+
+// An adder runs count while nothing else changes the sums, and notes that so many more obligations have been read.
+type adder func(obligations uint64, count func() (known bool)) error
+
+func (all *counts) addSums(ctx context.Context, q shards.UnsettledRequest, configVersion uint32, into *council.Funding, add adder) error {
+	q.Sums = true
+	q.ConfigVersion = configVersion
+	for visited := uint64(0); ctx.Err() == nil; {
+		sums, err := all.sums(ctx, q)
+		if err != nil {
+			return err
+		}
+		if sums.Encoded != nil {
+			return add(0, func() bool {
+				_, err := into.Merge(sums.Encoded)
+				return err == nil
+			})
+		}
+		if err := add(max(sums.Visited, visited)-visited, func() bool { return true }); err != nil {
+			return err
+		}
+		visited = max(sums.Visited, visited)
+	}
+	return ctx.Err()
+}
+
+func (all *counts) addPages(ctx context.Context, q shards.UnsettledRequest, into *council.Funding, add adder) error {
+	for settled := q.From.Cycle; q.From.Cycle == settled && ctx.Err() == nil; {
+		page, err := all.page(ctx, q)
+		if err != nil {
+			return err
+		}
+		if err := add(uint64(len(page.Obligations)), func() bool {
+			return !slices.ContainsFunc(page.Obligations, func(u council.Unsettled) bool { return into.Add(&u) == 0 })
+		}); err != nil {
+			return err
+		}
+		q.From = page.Next
+	}
+	return ctx.Err()
 }

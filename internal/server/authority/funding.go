@@ -30,7 +30,8 @@ type fundingService struct {
 }
 
 func newFundingService(s *mandateService, feeds shards.Feeds) *fundingService {
-	all := newCounts(newUnsettledPages(s.scheduler, feeds).get)
+	pages := newUnsettledPages(s.scheduler, feeds)
+	all := newCounts(pages.sums, pages.get)
 	running, stop := context.WithCancel(context.Background())
 	s.node.Go(func(ctx context.Context) error {
 		<-ctx.Done()

@@ -14,12 +14,16 @@ import (
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/feed"
 	"korvane.example/korvane/internal/server/shards"
 )
 
 // slowCounts has shards that take a second over each page, with one obligation and one page for each batch.
 func slowCounts(read *atomic.Int64) *counts {
-	return newCounts(func(ctx context.Context, q shards.UnsettledRequest) (shards.UnsettledPage, error) {
+	notHeld := func(context.Context, shards.UnsettledRequest) (feed.Sums, error) {
+		return feed.Sums{}, shards.ErrNotHeld
+	}
+	return newCounts(notHeld, func(ctx context.Context, q shards.UnsettledRequest) (shards.UnsettledPage, error) {
 		page := shards.UnsettledPage{Next: q.From}
 		if uint64(q.From.Row) == q.Batch {
 			page.Next.Cycle++

@@ -10,6 +10,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/feed"
 	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
@@ -57,24 +58,44 @@ func newUnsettledPages(s *scheduler, feeds shards.Feeds) *unsettledPages {
 	return p
 }
 
-// get gives a shard that is behind a moment to catch up. It turns to the peers for a shard that
-// the authority lacks, since every shard can have five holders though no three authorities have them all.
+// get returns a page. It turns to the peers for a shard that the authority
+// lacks, since every shard can have five holders though no three authorities have them all.
 func (p *unsettledPages) get(ctx context.Context, q shards.UnsettledRequest) (shards.UnsettledPage, error) {
-	for pause := shardPause; ; pause *= 2 {
-		data, err := p.callers.do(ctx, q.Caller, func() ([]byte, error) {
+	data, err := patiently(ctx, func() ([]byte, error) {
+		return p.callers.do(ctx, q.Caller, func() ([]byte, error) {
 			data, err := p.own(ctx, q)
 			if !errors.Is(err, shards.ErrNotHeld) {
 				return data, err
 			}
 			return p.links.do(ctx, thePeers, func() ([]byte, error) { return p.fromPeers(ctx, q), nil })
 		})
-		switch {
-		case err != nil:
-			return shards.UnsettledPage{}, err
-		case len(data) > 0:
-			return wire.Parse(data, shards.ReadUnsettledPage)
-		case pause > shardPauses*shardPause || idle.For(ctx, pause) != nil:
-			return shards.UnsettledPage{}, api.Error(protocol.NotReady)
+	})
+	if err != nil {
+		return shards.UnsettledPage{}, err
+	}
+	return wire.Parse(data, shards.ReadUnsettledPage)
+}
+
+// sums is get for the sums of all the pages, or how far the shard has come with them. It fails with [shards.ErrNotHeld] if the authority lacks the shard.
+func (p *unsettledPages) sums(ctx context.Context, q shards.UnsettledRequest) (feed.Sums, error) {
+	data, err := patiently(ctx, func() ([]byte, error) {
+		return p.callers.do(ctx, q.Caller, func() ([]byte, error) { return p.own(ctx, q) })
+	})
+	if err != nil {
+		return feed.Sums{}, err
+	}
+	return wire.Parse(data, shards.ReadSums)
+}
+
+// patiently gives a shard that is behind a moment to catch up.
+func patiently(ctx context.Context, ask func() ([]byte, error)) ([]byte, error) {
+	for pause := shardPause; ; pause *= 2 {
+		data, err := ask()
+		if err != nil || len(data) > 0 {
+			return data, err
+		}
+		if pause > shardPauses*shardPause || idle.For(ctx, pause) != nil {
+			return nil, api.Error(protocol.NotReady)
 		}
 	}
 }
@@ -116,7 +137,7 @@ func (p *unsettledPages) fromPeers(ctx context.Context, q shards.UnsettledReques
 // servePeer answers another authority, whose own worker is away.
 func (p *unsettledPages) servePeer(peer protocol.NodeID, request []byte) ([]byte, error) {
 	q, err := p.shards.ParseUnsettledRequest(request)
-	if err != nil || !p.node.Ready() {
+	if err != nil || q.Sums || !p.node.Ready() {
 		return nil, err
 	}
 	q.Caller = "\x00" + peer.String() // No member has such a name.

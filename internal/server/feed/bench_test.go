@@ -126,8 +126,8 @@ func BenchmarkFirstReads(b *testing.B) {
 				b.ReportMetric(float64(largest), "outcomes-of-largest")
 				b.ReportMetric(float64(outcomes), "outcomes")
 				b.ReportMetric(float64(pages), "pages")
-				b.ReportMetric(float64(cache.total.disk)/float64(*shardRows), "disk-bytes/obligation")
-				b.ReportMetric(float64(cache.total.memory)/float64(*shardRows), "memory-bytes/obligation")
+				b.ReportMetric(float64(cache.indexes.total.disk)/float64(*shardRows), "disk-bytes/obligation")
+				b.ReportMetric(float64(cache.indexes.total.memory)/float64(*shardRows), "memory-bytes/obligation")
 			}
 		})
 	}

@@ -12,6 +12,8 @@
 // An obligation with a distant last day may outlive its batch's stay in the data folder. The shard keeps those in lasting records, from
 // which a stretch has a third index. It serves each later cycle that concerns no other obligation of the stretch.
 //
+// A member's funding, and its lists of trades that are held or failing, come from a [book] that is kept as trades come and go.
+//
 // A page follows from the question and the log alone, whatever is cached. So honest
 // authorities give equal pages, and a member may take the next one from any of them.
 package feed
@@ -19,6 +21,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"iter"
 	"math"
 	"sort"
 
@@ -74,6 +77,8 @@ type Source struct {
 	Outcomes func(ctx context.Context, cycle uint64, from intake.Ref) (outcome.Outcomes, error)
 	// Unsettled is Outcomes for the obligations that a committed cycle left carried or waiting, whether or not it changed them.
 	Unsettled func(ctx context.Context, cycle uint64, from intake.Ref) (outcome.Outcomes, error)
+	// Statuses says what had become, by a committed cycle, of some obligations that are all dated or all not.
+	Statuses func(ctx context.Context, cycle uint64, refs []intake.Ref, dated bool) ([]outcome.Status, error)
 	// Turn runs a short piece of work when that is in nobody's way, unless ctx ends first.
 	Turn func(ctx context.Context, work func()) error
 	// IndexTurn runs the indexing of a stretch, unless ctx ends first. It bounds how many are in memory at once. The work reads
@@ -87,14 +92,14 @@ type Batches func(protocol.Hash) ([]byte, error)
 // A Feed is safe for concurrent use.
 type Feed struct {
 	source      Source
-	indexes     *Cache
+	cache       *Cache
 	limits      limits
 	stretchRows uint32
 }
 
 // New returns a shard's feed.
-func New(source Source, indexes *Cache) *Feed {
-	return &Feed{source: source, indexes: indexes, limits: pageLimits, stretchRows: stretchRows}
+func New(source Source, cache *Cache) *Feed {
+	return &Feed{source: source, cache: cache, limits: pageLimits, stretchRows: stretchRows}
 }
 
 // A Cursor is a place among one reader's outcomes, which are in the order of its fields.
@@ -110,6 +115,8 @@ type Outcome struct {
 	Status outcome.Status
 	// Conditions is set by [Feed.Unsettled].
 	Conditions intake.TradeConditions
+	// Requested says that the counterparty has asked to cancel it. Only [Feed.Sift] sets it, if its sieve is for that.
+	Requested bool
 }
 
 // A Page is some outcomes, and where to go on.
@@ -166,14 +173,42 @@ func (f *Feed) Outcomes(ctx context.Context, reader Reader, from Cursor, last ui
 // Exceptions is Outcomes without the obligations that settled in their first cycle, which it
 // only counts. Its page ends with the cursor's cycle, so that a count is of one cycle.
 func (f *Feed) Exceptions(ctx context.Context, reader Reader, from Cursor, last uint64) (Page, error) {
-	r := f.newReading(reader, from)
-	if from.Cycle > last {
+	return f.newReading(reader, from).readExceptions(ctx, last, always)
+}
+
+// Failures is Exceptions without the obligations that are only put by for their dates, or settle in the first cycle that tries them. It counts the latter too.
+func (f *Feed) Failures(ctx context.Context, reader Reader, from Cursor, last uint64) (Page, error) {
+	if _, closed := intake.Batches(f.source.Records, from.Cycle); !closed && from.Cycle <= last {
+		return Page{}, ErrEarly // The schedule is known only so far.
+	}
+	r, net := f.newReading(reader, from), f.source.Network()
+	return r.readExceptions(ctx, last, func(row *Row, s outcome.Status) bool {
+		if s.State == outcome.Settled && s.Cycle == firstTry(net, row) {
+			r.page.Unlisted++
+			return false
+		}
+		return s.State != outcome.Waiting || s.Cycle != row.Ref.Cycle
+	})
+}
+
+// firstTry returns the first cycle in which an obligation is due.
+func firstTry(net *protocol.Network, row *Row) uint64 {
+	cycle := net.FirstCycleFrom(row.Ref.Cycle, row.Timing.SettlementDate)
+	if row.Leg() == protocol.CloseLeg {
+		return net.FirstCycleAt(cycle, row.Timing.CloseTime())
+	}
+	return cycle
+}
+
+func (r *reading) readExceptions(ctx context.Context, last uint64, wanted func(*Row, outcome.Status) bool) (Page, error) {
+	cycle := r.page.Next.Cycle
+	if cycle > last {
 		return r.page, nil
 	}
-	if err := r.decided(ctx, true, always); err != nil || r.ended {
+	if err := r.decided(ctx, true, wanted); err != nil || r.ended {
 		return r.page, err
 	}
-	r.page.Next = Cursor{Cycle: from.Cycle + 1}
+	r.page.Next = Cursor{Cycle: cycle + 1}
 	return r.page, nil
 }
 
@@ -183,42 +218,66 @@ func (f *Feed) Exceptions(ctx context.Context, reader Reader, from Cursor, last 
 //
 // A last batch from before that cycle's cut stands for the cut. Otherwise the page would mix the cycle's obligations with older holds.
 func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBatch uint64) (Page, error) {
-	committed, closed := intake.Batches(f.source.Records, from.Cycle)
-	if !closed {
-		return Page{}, ErrEarly
+	at, err := f.reached(Point{Cycle: from.Cycle, Batch: lastBatch})
+	if err != nil {
+		return Page{}, err
 	}
-	lastBatch = max(lastBatch, committed)
-	page, err := f.unsettled(ctx, reader, from, committed, lastBatch)
-	if err != nil || len(page.Outcomes) == 0 {
+	net := f.source.Network()
+	page, err := f.unsettled(ctx, reader, from, at, func(row *Row) bool { return f.stands(net, row, at) })
+	if err != nil {
 		return page, err
 	}
-	return page, f.source.Turn(ctx, func() {
-		for i := range page.Outcomes {
-			o := &page.Outcomes[i]
-			o.Conditions = intake.ConditionsOf(f.source.Records, o.firstPart(), lastBatch).Heeding(f.source.Network(), o.Terms.Buyer, o.Terms.Seller)
+	return page, f.noteConditions(ctx, net, page.Outcomes, at.Batch)
+}
+
+// reached returns a point whose batch is not before its cycle's cut, or [ErrEarly].
+func (f *Feed) reached(at Point) (Point, error) {
+	committed, closed := intake.Batches(f.source.Records, at.Cycle)
+	if !closed {
+		return at, ErrEarly
+	}
+	if at.Batch <= committed { // The last batch of a quiet shard may be archived.
+		return Point{Cycle: at.Cycle, Batch: committed}, nil
+	}
+	if _, filed := intake.Filed(f.source.Records, at.Batch); !filed {
+		return at, ErrEarly
+	}
+	return at, nil
+}
+
+func (f *Feed) noteConditions(ctx context.Context, net *protocol.Network, outcomes []Outcome, batch uint64) error {
+	if len(outcomes) == 0 {
+		return nil
+	}
+	return f.source.Turn(ctx, func() {
+		for i := range outcomes {
+			outcomes[i].Conditions = f.conditionsOf(net, &outcomes[i].Row, batch)
 		}
 	})
 }
 
-func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, committed, lastBatch uint64) (Page, error) {
-	records, settled := f.source.Records, from.Cycle
-	lastCycle := settled
-	// The last batch of a quiet shard may be archived, and its cycle matters only if that has yet to settle.
-	if lastBatch > committed {
-		filing, ok := intake.Filed(records, lastBatch)
-		if !ok {
-			return Page{}, ErrEarly
-		}
-		lastCycle = filing.First.Cycle
+func (f *Feed) conditionsOf(net *protocol.Network, row *Row, batch uint64) intake.TradeConditions {
+	return intake.ConditionsOf(f.source.Records, row.firstPart(), batch).Heeding(net, row.Terms.Buyer, row.Terms.Seller)
+}
+
+// stands reports whether an open obligation has no cancellation at a point that is sure to win.
+// A cancellation can lose only to an earlier cycle that will try the obligation. Those are closed, so all authorities agree on their days.
+func (f *Feed) stands(net *protocol.Network, row *Row, at Point) bool {
+	c, cancelled := intake.CancellationOf(f.source.Records, row.firstPart())
+	if cancelled && row.Leg() == protocol.CloseLeg { // It ends only with its open, which an earlier cycle may have settled.
+		return c.Batch > at.Batch || c.Cycle > row.Ref.Cycle
 	}
-	// A cancellation can lose only to an earlier cycle that will try the obligation. Those are closed, so all authorities agree on their days.
-	net := f.source.Network()
-	stands := func(row *Row) bool {
-		c, cancelled := intake.CancellationOf(records, row.firstPart())
-		if cancelled && row.Leg() == protocol.CloseLeg { // It ends only with its open, which an earlier cycle may have settled.
-			return c.Batch > lastBatch || c.Cycle > row.Ref.Cycle
-		}
-		return !cancelled || c.Batch > lastBatch || c.Cycle > net.FirstCycleFrom(max(row.Ref.Cycle, settled+1), row.Timing.SettlementDate)
+	return !cancelled || c.Batch > at.Batch || c.Cycle > net.FirstCycleFrom(max(row.Ref.Cycle, at.Cycle+1), row.Timing.SettlementDate)
+}
+
+// unsettled returns a page of the wanted obligations among those that are open at a point which the shard has reached.
+func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, at Point, stands func(*Row) bool) (Page, error) {
+	records, settled := f.source.Records, at.Cycle
+	lastBatch := at.Batch
+	lastCycle := settled
+	if committed, _ := intake.Batches(records, settled); lastBatch > committed {
+		filing, _ := intake.Filed(records, lastBatch)
+		lastCycle = filing.First.Cycle
 	}
 
 	r := f.newReading(reader, from)
@@ -365,16 +424,16 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 		end := min(start+r.stretchRows, saved)
 		covered := end - start
 		if older {
-			key, end, covered, err = r.olderIndex(ctx, key, w.through, ahead)
+			key, end, covered, err = r.olderIndex(ctx, key, w.through, indexesOf(ahead))
 		}
 		if err != nil {
 			return err
 		}
 		begins := next.Row == start
-		omitted, err := r.rowsOf(ctx, key, end, w.through, r.reader, next.Row, func(row *Row) bool {
+		omitted, err := r.rowsOf(ctx, key, w.through, r.reader, &scan{from: next.Row, end: end, visit: func(row *Row) bool {
 			ahead = skipTo(ahead, row.Ref)
 			return r.take(row, ahead, w)
-		})
+		}})
 		if begins && !older {
 			r.page.Unlisted += uint64(omitted)
 		}
@@ -387,9 +446,16 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 	return nil
 }
 
+func indexesOf(list outcome.Outcomes) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for i := 0; i < len(list) && yield(list[i].Ref.Index); i++ {
+		}
+	}
+}
+
 // olderIndex picks the index of an older cycle's stretch that has these obligations. It says where that ends, and what it counts for.
 // The choice follows from the log alone, as a page must.
-func (f *Feed) olderIndex(ctx context.Context, key indexKey, through uint64, wanted outcome.Outcomes) (_ indexKey, end, covered uint32, err error) {
+func (f *Feed) olderIndex(ctx context.Context, key indexKey, through uint64, wanted iter.Seq[uint32]) (_ indexKey, end, covered uint32, err error) {
 	counts := func(rows uint32) uint32 { return max(rows/olderDiscount, f.stretchRows/olderStretches) }
 	if f.stretchRows == intake.StretchRows { // The shard's records know no other length.
 		lasting := key

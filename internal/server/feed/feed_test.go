@@ -41,6 +41,12 @@ func open(t testing.TB, w *story.World) *Feed {
 			}
 			return list, nil
 		},
+		Statuses: func(_ context.Context, cycle uint64, refs []intake.Ref, _ bool) (statuses []outcome.Status, _ error) {
+			for _, ref := range refs {
+				statuses = append(statuses, outcome.StatusIn(w.CouncilRecords, ref, cycle))
+			}
+			return statuses, nil
+		},
 		Turn: atOnce, IndexTurn: indexFrom(w.Records[w.Shards[0]], w.Blob),
 	}, cache)
 	return f
@@ -71,7 +77,7 @@ func indexFrom(records machine.Records, batches Batches) func(context.Context, f
 // cramped returns a feed that keeps no index, and turns the page at every chance.
 func cramped(t *testing.T, w *story.World) *Feed {
 	f := open(t, w)
-	f.limits, f.indexes.limit = limits{outcomes: 2, rows: 3, batches: 1, covered: 1, coveredAtFirst: 1}, weight{}
+	f.limits, f.cache.indexes.limit = limits{outcomes: 2, rows: 3, batches: 1, covered: 1, coveredAtFirst: 1}, weight{}
 	return f
 }
 
@@ -203,7 +209,7 @@ func holdFeedAgainstStatuses(t *testing.T, stretch uint32) {
 	}
 	// Each of carried, settled and cancelled, both at once and late, and rejected for a shortfall.
 	story.Want(t, "kinds of outcome", len(seen), 7)
-	left, _ := os.ReadDir(tight.indexes.dir)
+	left, _ := os.ReadDir(tight.cache.dir)
 	story.Want(t, "files that outlive their index", len(left), 0)
 }
 
@@ -254,7 +260,7 @@ func TestADamagedIndexIsNotBelievedButMadeAgain(t *testing.T) {
 	f := open(t, w)
 	read := func() (Page, error) { return f.Outcomes(t.Context(), 0, Cursor{Cycle: 1}, 1) }
 	want, _ := read()
-	files, _ := filepath.Glob(filepath.Join(f.indexes.dir, "*"))
+	files, _ := filepath.Glob(filepath.Join(f.cache.dir, "*"))
 	data, err := os.ReadFile(files[0])
 	if slices.Reverse(data); err != nil || os.WriteFile(files[0], data, 0o600) != nil {
 		t.Fatal(err)
@@ -292,7 +298,7 @@ func TestReadersShareIndexesThatComeAndGo(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	story.Want(t, "what the cache still counts", f.indexes.total, weight{})
+	story.Want(t, "what the cache still counts", f.cache.indexes.total, weight{})
 }
 
 func TestWhatIsToComeIsEarly(t *testing.T) {
@@ -377,7 +383,7 @@ func TestALargeMembersRowsAreResumedAtAnyPosition(t *testing.T) {
 			f.stretchRows = uint32(len(rows))
 		}
 		lines := readAll(t, []*Feed{f}, Cursor{}, 0, func(f *Feed, at Cursor) (Page, error) { return f.Unsettled(t.Context(), 1, at, 1) })
-		story.Want(t, "rows, and whether there is a file", []any{len(lines), f.indexes.total.disk > 0}, []any{500, inFile})
+		story.Want(t, "rows, and whether there is a file", []any{len(lines), f.cache.indexes.total.disk > 0}, []any{500, inFile})
 		for i, l := range lines {
 			story.Want(t, "a row", l.id, rows[2*i].TradeID)
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -220,7 +221,7 @@ func (f *Feed) extend(records machine.Records, batches Batches, x *index, key in
 	}
 	last, closed := intake.Batches(records, key.cycle)
 	if x.reached == key.start+f.stretchRows || closed && through == last {
-		if err := x.spill(f.indexes.dir); err != nil {
+		if err := x.spill(f.cache.dir); err != nil {
 			x.discard()
 			return err
 		}
@@ -251,7 +252,7 @@ func (f *Feed) addLasting(records machine.Records, x *index, key indexKey) error
 	if len(x.held) == 0 {
 		return nil
 	}
-	err := x.spill(f.indexes.dir)
+	err := x.spill(f.cache.dir)
 	if err != nil {
 		x.discard()
 	}
@@ -259,8 +260,8 @@ func (f *Feed) addLasting(records machine.Records, x *index, key indexKey) error
 }
 
 // holdsAll reports whether an index of lasting obligations has all of these, and how many it has.
-func (f *Feed) holdsAll(ctx context.Context, key indexKey, wanted outcome.Outcomes) (rows uint32, hasAll bool, _ error) {
-	entry := f.indexes.take(key)
+func (f *Feed) holdsAll(ctx context.Context, key indexKey, wanted iter.Seq[uint32]) (rows uint32, hasAll bool, _ error) {
+	entry := f.cache.indexes.take(key)
 	defer entry.release()
 	var held []uint32
 	if err := entry.use(ctx, func(x *index) error {
@@ -271,25 +272,25 @@ func (f *Feed) holdsAll(ctx context.Context, key indexKey, wanted outcome.Outcom
 		return 0, false, err
 	}
 	rows = uint32(len(held))
-	for _, o := range wanted {
-		for len(held) > 0 && held[0] < o.Ref.Index {
+	for index := range wanted {
+		for len(held) > 0 && held[0] < index {
 			held = held[1:]
 		}
-		if len(held) == 0 || held[0] != o.Ref.Index {
+		if len(held) == 0 || held[0] != index {
 			return rows, false, nil
 		}
 	}
 	return rows, true, nil
 }
 
-// rowsOf visits a reader's rows of one stretch, from a position and up to an index, for as long as more are wanted.
+// rowsOf visits a reader's rows of one stretch, as a scan says.
 // It returns how many of the reader's obligations the whole index leaves out.
-func (f *Feed) rowsOf(ctx context.Context, key indexKey, end uint32, through uint64, reader Reader, from uint32, visit func(*Row) (more bool)) (omitted uint32, _ error) {
-	entry := f.indexes.take(key)
+func (f *Feed) rowsOf(ctx context.Context, key indexKey, through uint64, reader Reader, s *scan) (omitted uint32, _ error) {
+	entry := f.cache.indexes.take(key)
 	defer entry.release()
-	s := scan{from: from, end: end, visit: visit, row: Row{Ref: intake.Ref{Cycle: key.cycle, Shard: key.shard}}}
+	s.row.Ref = intake.Ref{Cycle: key.cycle, Shard: key.shard}
 	if err := entry.use(ctx, func(x *index) error {
-		if err := f.complete(ctx, x, key, end, through); err != nil {
+		if err := f.complete(ctx, x, key, s.end, through); err != nil {
 			return err
 		}
 		omitted = s.choose(x, reader)
@@ -339,11 +340,13 @@ func (f *Feed) complete(ctx context.Context, x *index, key indexKey, end uint32,
 // A scan goes through one reader's segments, which are in a file or else on a copy of a shelf.
 type scan struct {
 	shelf
-	path  string
-	date  protocol.Date
-	from  uint32 // a position
-	end   uint32 // an index
-	visit func(*Row) bool
+	path string
+	date protocol.Date
+	from uint32 // a position
+	end  uint32 // an index
+	// only has, unless it is nil, the indexes of all the rows that are still wanted.
+	only  []uint32
+	visit func(*Row) (more bool)
 	row   Row
 }
 
@@ -378,6 +381,9 @@ func (s *scan) run() error {
 	later := sort.Search(len(s.segments), func(i int) bool { return s.segments[i].first.position > s.from })
 	for i := max(later-1, 0); i < len(s.segments); i++ {
 		seg := s.segments[i]
+		if len(s.only) > 0 && i+1 < len(s.segments) && s.segments[i+1].first.index <= s.only[0] {
+			continue
+		}
 		if file == nil {
 			data = s.segment(i)
 		} else {
@@ -404,8 +410,15 @@ func (s *scan) rows(first place, data []byte) (more bool) {
 		row.Position += r.Uint32()
 		row.Ref.Index += r.Uint32()
 		row.readBody(r, s.date)
-		if row.Ref.Index >= s.end || row.Position >= s.from && !s.visit(row) {
+		wanted := row.Position >= s.from && (s.only == nil || s.only[0] == row.Ref.Index)
+		if row.Ref.Index >= s.end || wanted && !s.visit(row) {
 			return false
+		}
+		if wanted && s.only != nil {
+			s.only = s.only[1:]
+			if len(s.only) == 0 {
+				return false
+			}
 		}
 	}
 	return true

@@ -45,6 +45,7 @@ func (set *Set) OpenFeeds() (Feeds, error) {
 	}
 	var err error
 	s.cache, err = feed.OpenCache(filepath.Join(n.Config.DataDir, "feed"))
+	n.Go(s.keepBooks)
 	return Feeds{here: s}, err
 }
 
@@ -52,6 +53,9 @@ func (set *Set) OpenFeeds() (Feeds, error) {
 func (s *feedService) read(ctx context.Context, caller string, d *batcher, read func(*feed.Feed) (feed.Page, error)) (page feed.Page, err error) {
 	source := feed.Source{
 		Shard: uint16(d.index), Network: d.network, Outcomes: s.set.verdicts.outcomes, Unsettled: s.set.verdicts.unsettled,
+		Statuses: func(ctx context.Context, cycle uint64, refs []intake.Ref, dated bool) ([]outcome.Status, error) {
+			return s.set.verdicts.statuses(ctx, caller, cycle, refs, dated)
+		},
 		Turn: func(ctx context.Context, work func()) error { return s.pageCores.Do(ctx, caller, work) },
 		IndexTurn: func(ctx context.Context, work func(machine.Records, feed.Batches)) error {
 			return s.set.readBatches(ctx, d, s.indexCores, "", func(records machine.Records, batches feed.Batches) {
@@ -149,7 +153,9 @@ func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRe
 		return nil, api.Error(protocol.Malformed)
 	}
 	read := (*feed.Feed).Outcomes
-	if request.ExceptionsOnly {
+	if request.ExceptionsOnly && request.OmitOnTime {
+		read = (*feed.Feed).Failures
+	} else if request.ExceptionsOnly {
 		read = (*feed.Feed).Exceptions
 	}
 	return s.page(ctx, request.Pass, request.Shard, request.ToCycle, func() (feed.Page, error) {
@@ -167,6 +173,9 @@ func (s *feedService) GetUnsettled(ctx context.Context, request *pb.GetUnsettled
 	defer leave()
 	page, err := s.page(ctx, request.Pass, request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
 		return s.read(ctx, request.Pass.GetMember(), d, func(f *feed.Feed) (feed.Page, error) {
+			if request.Only != nil {
+				return f.Sift(ctx, protocol.Member(reader), toSieve(d.network(), request.Only), toCursor(request.From), request.ToBatch, time.Now().Add(bookPatience))
+			}
 			return f.Unsettled(ctx, reader, toCursor(request.From), request.ToBatch)
 		})
 	})
@@ -267,6 +276,9 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 		if o.Conditions != (intake.TradeConditions{}) && o.Leg() != protocol.CloseLeg { // The obligation is open, so its status is its own.
 			noteConditions(m.Status, new(api.ToIdentity(&obligations[i])).PartyOf(reader), o.Conditions)
 			m.OnHoldSince = o.Conditions.HeldSince
+		}
+		if o.Requested { // So is this one.
+			m.Status.CancellationRequestedBy = pb.Party(new(api.ToIdentity(&obligations[i])).PartyOf(reader).Other())
 		}
 		m.Obligation = &obligations[i]
 		m.Row = o.Position

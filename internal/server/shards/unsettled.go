@@ -28,6 +28,9 @@ type UnsettledRequest struct {
 	Shard  int
 	From   feed.Cursor
 	Batch  uint64
+	// Sums asks for the sums of all the pages instead, by a configuration version or a later one. Only an authority's own processes are asked that.
+	Sums          bool
+	ConfigVersion uint32
 }
 
 // An UnsettledPage is the same at every honest holder of the shard.
@@ -52,19 +55,28 @@ func readCursor(r *wire.Reader) feed.Cursor {
 // Encode returns the request as it is sent on [replica.TopicUnsettled].
 func (q UnsettledRequest) Encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, []byte(q.Caller)), q.Member), q.Shard)
-	return wire.AppendUint(appendCursor(b, q.From), q.Batch)
+	b = wire.AppendUint(appendCursor(b, q.From), q.Batch)
+	if q.Sums {
+		return wire.AppendUint(b, q.ConfigVersion)
+	}
+	return b
 }
 
 // ParseUnsettledRequest undoes Encode, and refuses a shard that does not exist.
 func (set *Set) ParseUnsettledRequest(data []byte) (UnsettledRequest, error) {
 	return wire.Parse(data, func(r *wire.Reader) UnsettledRequest {
-		return UnsettledRequest{
+		q := UnsettledRequest{
 			Caller: r.Text(),
 			Member: protocol.Member(r.UpTo(math.MaxInt32)), // Higher numbers are those of venues' feeds.
 			Shard:  int(r.UpTo(uint64(len(set.batchers) - 1))),
 			From:   readCursor(r),
 			Batch:  r.Uint(),
+			Sums:   r.Len() > 0,
 		}
+		if q.Sums {
+			q.ConfigVersion = r.Uint32()
+		}
+		return q
 	})
 }
 
@@ -76,11 +88,23 @@ func ReadUnsettledPage(r *wire.Reader) UnsettledPage {
 	}
 }
 
-// Unsettled returns an encoded page of a shard that this process holds, or nothing if it has not come so far.
+// ReadSums reads what [Feeds.Unsettled] returns to a request for sums.
+func ReadSums(r *wire.Reader) feed.Sums {
+	sums := feed.Sums{Visited: r.Uint()}
+	if r.Len() > 0 {
+		sums.Encoded = r.Rest()
+	}
+	return sums
+}
+
+// Unsettled returns the encoded page or sums of a shard that this process holds, or nothing if it has not come so far.
 func (r Feeds) Unsettled(ctx context.Context, q UnsettledRequest) (data []byte, _ error) {
 	d, err := r.here.set.batcher(q.Shard)
 	if err != nil {
 		return nil, ErrNotHeld
+	}
+	if q.Sums {
+		return r.here.sums(ctx, d, q)
 	}
 	read := func(f *feed.Feed) (feed.Page, error) { return f.Unsettled(ctx, feed.Reader(q.Member), q.From, q.Batch) }
 	_, err = r.here.inTurn(ctx, q.Caller, q.From.Cycle, func() (feed.Page, error) { return r.here.read(ctx, q.Caller, d, read) }, func(page feed.Page) error {
@@ -90,16 +114,7 @@ func (r Feeds) Unsettled(ctx context.Context, q UnsettledRequest) (data []byte, 
 	return data, err
 }
 
-func appendUnsettled(o feed.Outcome, b []byte) []byte {
-	var closeMS uint64
-	if o.Leg() == protocol.CloseLeg {
-		closeMS = o.Timing.CloseMS
-	}
-	return council.Unsettled{
-		Terms: o.Terms, Venue: o.Venue, FirstCycle: o.Ref.Cycle, Dated: o.Timing.Dated(), SettlementDate: o.Timing.SettlementDate,
-		HeldBy: o.Conditions.HeldBy, HeldSince: o.Conditions.HeldSince, Queued: o.Status.Queued(), CloseMS: closeMS,
-	}.Append(b)
-}
+func appendUnsettled(o feed.Outcome, b []byte) []byte { return o.ForFunding().Append(b) }
 
 // ServeUnsettled answers a worker's own council process.
 func (r Feeds) ServeUnsettled(request []byte) ([]byte, error) {

@@ -3,7 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"math"
+	"net/url"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -116,12 +120,28 @@ func (g *Gateway) GetPositions(ctx context.Context, _ *gw.GetPositionsRequest) (
 }
 
 // ListReservations implements the API.
-func (g *Gateway) ListReservations(ctx context.Context, _ *gw.ListReservationsRequest) (*gw.ListReservationsResponse, error) {
+func (g *Gateway) ListReservations(ctx context.Context, request *gw.ListReservationsRequest) (*gw.ListReservationsResponse, error) {
+	limit, err := listLimit(ctx, request.Limit, 1)
+	if err != nil {
+		return nil, err
+	}
+	if request.Limit == 0 {
+		limit = math.MaxInt
+	}
+	after, err := url.ParseQuery(request.From)
+	if err != nil || request.From != "" && !after.Has("id") {
+		return nil, refuse(badField, "from must be the next of an earlier answer to the same call.")
+	}
+	listed, more, err := collect(g.firm.ReservationsAfter(ctx, "", after.Get("member"), after.Get("id")), limit, nil)
+	if err != nil {
+		return nil, err
+	}
 	response := new(gw.ListReservationsResponse)
-	for open, err := range g.firm.Reservations(ctx, "") {
-		if err != nil {
-			return nil, err
-		}
+	if more {
+		last := listed[len(listed)-1].Request
+		response.Next = url.Values{"member": {last.Member}, "id": {last.ID}}.Encode()
+	}
+	for _, open := range listed {
 		q := open.Request
 		r := &gw.Reservation{Member: q.Member, Beneficiary: q.Beneficiary, Asset: q.Asset, Amount: amountText(g.client.Network(), q.Asset, q.Amount), Id: q.ID}
 		if q.Action == protocol.Margin {
@@ -136,7 +156,9 @@ func (g *Gateway) ListReservations(ctx context.Context, _ *gw.ListReservationsRe
 // GetFunding implements the API.
 func (g *Gateway) GetFunding(ctx context.Context, request *gw.GetFundingRequest) (*gw.GetFundingResponse, error) {
 	limit, err := listLimit(ctx, request.Limit, 2)
-	if err != nil {
+	atRiskFrom, badAtRisk := cursorIn[client.Cursor]("at_risk_from", request.AtRiskFrom)
+	heldFrom, badHeld := cursorIn[client.Cursor]("held_from", request.HeldFrom)
+	if err := cmp.Or(err, badAtRisk, badHeld); err != nil {
 		return nil, err
 	}
 	funding, err := g.firm.Funding(ctx, nil)
@@ -147,26 +169,40 @@ func (g *Gateway) GetFunding(ctx context.Context, request *gw.GetFundingRequest)
 	for _, later := range funding.Later {
 		response.Later = append(response.Later, g.needs(later.Day, later.Needs)...)
 	}
-	response.AtRisk, response.MoreAtRisk, err = g.atRisk(ctx, funding, limit)
-	if err != nil || funding.OnHold == 0 {
-		return response, err
+	if request.NeedsOnly {
+		return response, nil
 	}
-	held, more, err := collect(funding.Held(ctx), limit, nil)
-	if err != nil {
-		return nil, err
-	}
-	response.MoreHeld = more
-	response.Held, err = g.ofOutcomes(ctx, held)
-	for i, s := range response.Held {
-		s.Why = clauses(s.Why, g.limitsOfHold(held[i].Terms, held[i].Status, funding.After))
-	}
+	lists, ctx := errgroup.WithContext(ctx)
+	lists.Go(func() (err error) {
+		response.AtRisk, response.NextAtRisk, err = g.atRisk(ctx, funding.From(atRiskFrom), limit)
+		return err
+	})
+	lists.Go(func() (err error) {
+		response.Held, response.NextHeld, err = g.held(ctx, funding.From(heldFrom), limit)
+		return err
+	})
+	err = lists.Wait()
+	response.MoreAtRisk = response.NextAtRisk != ""
+	response.MoreHeld = response.NextHeld != ""
 	return response, err
 }
 
-func (g *Gateway) atRisk(ctx context.Context, funding *client.Funding, limit int) (_ []*gw.Status, more bool, _ error) {
+func (g *Gateway) held(ctx context.Context, funding *client.Funding, limit int) (_ []*gw.Status, next string, _ error) {
+	held, more, err := collect(funding.Held(ctx), limit, nil)
+	if err != nil {
+		return nil, "", err
+	}
+	statuses, err := g.ofOutcomes(ctx, held)
+	for i, s := range statuses {
+		s.Why = clauses(s.Why, g.limitsOfHold(held[i].Terms, held[i].Status, funding.After))
+	}
+	return statuses, nextAfter(held, more), err
+}
+
+func (g *Gateway) atRisk(ctx context.Context, funding *client.Funding, limit int) (_ []*gw.Status, next string, _ error) {
 	risks, more, err := collect(funding.AtRisk(ctx), limit, func(r client.Risk) bool { return r.OnHoldBy != 0 })
 	if err != nil {
-		return nil, false, err
+		return nil, "", err
 	}
 	outcomes := make([]client.Outcome, len(risks))
 	for i, risk := range risks {
@@ -178,7 +214,7 @@ func (g *Gateway) atRisk(ctx context.Context, funding *client.Funding, limit int
 			s.Why = clauses("you are short of "+asset, s.Why)
 		}
 	}
-	return statuses, more, err
+	return statuses, nextAfter(outcomes, more), err
 }
 
 func (g *Gateway) needs(day protocol.Date, needs []client.Need) (all []*gw.Need) {

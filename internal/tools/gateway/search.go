@@ -16,16 +16,14 @@ func (g *Gateway) SearchTrades(ctx context.Context, request *gw.SearchTradesRequ
 	if text == "" {
 		return nil, refuse(badField, "text must be a trade id or a reference.")
 	}
-	funding, err := g.firm.Funding(ctx, nil)
+	from, err := cursorIn[client.Cursor]("from", request.From)
 	if err != nil {
 		return nil, err
 	}
-	found, more, err := collect(funding.All(ctx), maxFound, func(o client.Outcome) bool {
-		return o.TradeID != text && o.BuyerReference != text && o.SellerReference != text
-	})
+	found, more, err := collect(g.firm.OpenTrades(ctx, client.OpenQuery{Text: text, From: from}), maxFound, nil)
 	if err != nil {
 		return nil, err
 	}
 	trades, err := g.ofOutcomes(ctx, found)
-	return &gw.SearchTradesResponse{Trades: trades, More: more}, err
+	return &gw.SearchTradesResponse{Trades: trades, More: more, Next: nextAfter(found, more)}, err
 }

@@ -3,12 +3,14 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding"
 	"fmt"
 	"iter"
 	"maps"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
@@ -20,6 +22,8 @@ const (
 	maxListed = 100_000
 	// cyclesPerPage bounds a page of outcomes, however few they are.
 	cyclesPerPage = 100
+	// pageTime ends such a page at its next chance.
+	pageTime = 200 * time.Millisecond
 )
 
 // collect returns up to so many of a list's items. Skip may be nil.
@@ -36,6 +40,25 @@ func collect[T any](list iter.Seq2[T, error], limit int, skip func(T) bool) (ite
 		}
 	}
 	return items, false, nil
+}
+
+// cursorIn reads a field that has an earlier answer's next, or nothing.
+func cursorIn[C any, P interface {
+	*C
+	encoding.TextUnmarshaler
+}](field, text string) (cursor C, _ error) {
+	if text != "" && P(&cursor).UnmarshalText([]byte(text)) != nil {
+		return cursor, refuse(badField, "%s must be the next of an earlier answer to the same call.", field)
+	}
+	return cursor, nil
+}
+
+// nextAfter returns where a list of open trades goes on, if it has more.
+func nextAfter(listed []client.Outcome, more bool) string {
+	if !more {
+		return ""
+	}
+	return listed[len(listed)-1].Next.String()
 }
 
 func clauses(all ...string) string {
@@ -189,15 +212,19 @@ func wholeTerms(o *client.Outcome, claimants []*order) protocol.Terms {
 // ListSides implements the API.
 func (g *Gateway) ListSides(ctx context.Context, request *gw.ListSidesRequest) (*gw.ListSidesResponse, error) {
 	limit, err := listLimit(ctx, request.Limit, 1)
-	if err != nil {
+	from, badCursor := cursorIn[client.SideCursor]("from", request.From)
+	if err := cmp.Or(err, badCursor); err != nil {
 		return nil, err
 	}
 	list := g.firm.UnmatchedSides
 	if request.Allegements {
 		list = g.firm.Allegements
 	}
-	sides, more, err := collect(list(ctx, client.SideQuery{With: request.Counterparty}), limit, nil)
+	sides, more, err := collect(list(ctx, client.SideQuery{With: request.Counterparty, MostEach: int(request.MostEach), From: from}), limit, nil)
 	response := &gw.ListSidesResponse{More: more}
+	if more {
+		response.Next = g.firm.SideCursorAfter(sides[len(sides)-1]).String()
+	}
 	for _, side := range sides {
 		response.Sides = append(response.Sides, g.ofSide(side))
 	}
@@ -207,49 +234,44 @@ func (g *Gateway) ListSides(ctx context.Context, request *gw.ListSidesRequest) (
 // ListCancellationRequests implements the API.
 func (g *Gateway) ListCancellationRequests(ctx context.Context, request *gw.ListCancellationRequestsRequest) (*gw.ListCancellationRequestsResponse, error) {
 	limit, err := listLimit(ctx, request.Limit, 1)
-	if err != nil {
+	from, badCursor := cursorIn[client.Cursor]("from", request.From)
+	if err := cmp.Or(err, badCursor); err != nil {
 		return nil, err
 	}
-	funding, err := g.firm.Funding(ctx, nil)
-	if err != nil {
-		return nil, err
+	// A shaped trade is listed once, and its open parts are neighbours.
+	var listed []client.Outcome
+	more := false
+	for o, err := range g.firm.OpenTrades(ctx, client.OpenQuery{CancellationRequested: true, From: from}) {
+		if err != nil {
+			return nil, err
+		}
+		if n := len(listed); n > 0 && listed[n-1].Identity == o.Identity {
+			listed[n-1].Next = o.Next
+			continue
+		}
+		more = len(listed) == limit
+		if more {
+			break
+		}
+		listed = append(listed, o)
 	}
-	response := new(gw.ListCancellationRequestsResponse)
-	var page []*finding
-	shaped := map[protocol.Identity]bool{} // Any of its parts may be the first that is open.
-	// Only a trade's own status tells of a request.
-	ask := func() error {
-		err := g.look(ctx, page)
+	response := &gw.ListCancellationRequestsResponse{More: more, Next: nextAfter(listed, more)}
+	for some := range slices.Chunk(listed, pageSize) {
+		page := make([]*finding, len(some))
+		for i := range some {
+			own, _ := g.referencesOf(&some[i])
+			page[i] = &finding{target: target{id: protocol.SideID{Identity: some[i].Identity}}, number: math.MaxUint64, listedAs: *own}
+		}
+		if err := g.look(ctx, page); err != nil {
+			return nil, err
+		}
 		for _, f := range page {
 			if f.trade.CancellationRequestedBy == f.id.PartyOf(g.firm.Name()).Other() {
 				response.Trades = append(response.Trades, g.ofFinding(ctx, f))
 			}
 		}
-		page = nil
-		return err
 	}
-	for o, err := range funding.All(ctx) {
-		if err == nil && len(page) == pageSize {
-			err = ask()
-		}
-		if err != nil {
-			return nil, err
-		}
-		if len(response.Trades) > limit {
-			break
-		}
-		if !shaped[o.Identity] && o.Leg() != protocol.CloseLeg {
-			if o.PartOf.Part != 0 {
-				shaped[o.Identity] = true
-			}
-			own, _ := g.referencesOf(&o)
-			page = append(page, &finding{target: target{id: protocol.SideID{Identity: o.Identity}}, number: math.MaxUint64, listedAs: *own})
-		}
-	}
-	err = ask()
-	response.More = len(response.Trades) > limit
-	response.Trades = response.Trades[:min(limit, len(response.Trades))]
-	return response, err
+	return response, nil
 }
 
 // ListOutcomes implements the API.
@@ -263,14 +285,15 @@ func (g *Gateway) ListOutcomes(ctx context.Context, request *gw.ListOutcomesRequ
 		return nil, err
 	}
 	var outcomes []client.Outcome
+	began := time.Now()
 	if first := max(next.Cycle, 1); first <= committed {
-		for page, err := range g.firm.Feed(ctx, client.Selection{From: next, Last: min(committed, first+cyclesPerPage-1), ExceptionsOnly: request.ExceptionsOnly}) {
+		for page, err := range g.firm.Feed(ctx, client.Selection{From: next, Last: min(committed, first+cyclesPerPage-1), ExceptionsOnly: request.ExceptionsOnly, OmitOnTime: true}) {
 			if err != nil {
 				return nil, err
 			}
 			outcomes = append(outcomes, page.Outcomes...)
 			next = page.Next
-			if len(outcomes) >= pageSize {
+			if len(outcomes) >= pageSize || time.Since(began) > pageTime {
 				break
 			}
 		}

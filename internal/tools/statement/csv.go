@@ -60,7 +60,7 @@ func number(n uint64) string { return strconv.FormatUint(n, 10) }
 func (s *Statement) outcomesCSV(ctx context.Context, out io.Writer) error {
 	w := csv.NewWriter(out)
 	_ = w.Write(append(slices.Clip(OutcomeColumns), "final"))
-	if err := s.eachPage(ctx, s.ExceptionsOnly, func(page client.Page) error {
+	if err := s.eachPage(ctx, s.selection(), func(page client.Page) error {
 		for i := range page.Outcomes {
 			o := &page.Outcomes[i]
 			_ = w.Write(append(OutcomeRow(o), timestamp(s.finalAt(o.Cycle))))

@@ -17,8 +17,8 @@ import (
 )
 
 // eachMessage writes a file for each outcome that is wanted, in a folder for each cycle.
-func (s *Statement) eachMessage(ctx context.Context, format string, exceptionsOnly bool, wanted func(*client.Outcome) bool, write func(io.Writer, *client.Outcome) error) error {
-	return s.eachPage(ctx, exceptionsOnly, func(page client.Page) error {
+func (s *Statement) eachMessage(ctx context.Context, format string, selection client.Selection, wanted func(*client.Outcome) bool, write func(io.Writer, *client.Outcome) error) error {
+	return s.eachPage(ctx, selection, func(page client.Page) error {
 		if s.Name != nil {
 			if err := s.Name(ctx, page.Outcomes); err != nil {
 				return err
@@ -227,7 +227,7 @@ type net struct{ units, cash big.Int }
 func (s *Statement) obligationReports(ctx context.Context) error {
 	nets := map[string]*net{}
 	var amount big.Int
-	return s.eachPage(ctx, false, func(page client.Page) error {
+	return s.eachPage(ctx, client.Selection{}, func(page client.Page) error {
 		for i := range page.Outcomes {
 			o := &page.Outcomes[i]
 			if o.State != client.Settled {

@@ -86,7 +86,7 @@ type Statement struct {
 	Source  Source
 	Network *protocol.Network
 	Period
-	// ExceptionsOnly leaves the obligations that settled in their first cycle out of outcomes.csv and sese.025.
+	// ExceptionsOnly leaves the obligations that wait for their dates, or settled in the first cycle that tried them, out of outcomes.csv and sese.025.
 	ExceptionsOnly bool
 	// Dir is the folder to write in.
 	Dir string
@@ -123,9 +123,9 @@ func (s *Statement) Write(ctx context.Context, format string) error {
 		}
 		return s.file("outcomes.csv", func(w io.Writer) error { return s.outcomesCSV(ctx, w) })
 	case "sese.024":
-		return s.eachMessage(ctx, format, true, func(o *client.Outcome) bool { return o.State != client.Settled }, s.statusAdvice)
+		return s.eachMessage(ctx, format, client.Selection{ExceptionsOnly: true}, func(o *client.Outcome) bool { return o.State != client.Settled }, s.statusAdvice)
 	case "sese.025":
-		return s.eachMessage(ctx, format, s.ExceptionsOnly, func(o *client.Outcome) bool { return o.State == client.Settled },
+		return s.eachMessage(ctx, format, s.selection(), func(o *client.Outcome) bool { return o.State == client.Settled },
 			func(w io.Writer, o *client.Outcome) error { return s.confirmation(w, o, s.finalAt(o.Cycle)) })
 	case "secl.010":
 		return s.obligationReports(ctx)
@@ -195,9 +195,15 @@ func (s *Statement) reached(cycle uint64) {
 	}
 }
 
+func (s *Statement) selection() client.Selection {
+	return client.Selection{ExceptionsOnly: s.ExceptionsOnly, OmitOnTime: true}
+}
+
 // eachPage visits the period's outcomes. A cycle ends with an empty page.
-func (s *Statement) eachPage(ctx context.Context, exceptionsOnly bool, visit func(client.Page) error) error {
-	for page, err := range s.Source.Feed(ctx, client.Selection{From: client.Cursor{Cycle: s.First}, Last: s.Last, ExceptionsOnly: exceptionsOnly}) {
+func (s *Statement) eachPage(ctx context.Context, selection client.Selection, visit func(client.Page) error) error {
+	selection.From = client.Cursor{Cycle: s.First}
+	selection.Last = s.Last
+	for page, err := range s.Source.Feed(ctx, selection) {
 		if err == nil {
 			s.reached(page.Next.Cycle)
 			err = visit(page)

@@ -1537,7 +1537,9 @@ func (x *FindResponse) GetStatus() *Status {
 type SearchTradesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole id or reference.
-	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// An earlier answer's next.
+	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1579,11 +1581,20 @@ func (x *SearchTradesRequest) GetText() string {
 	return ""
 }
 
+func (x *SearchTradesRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
 type SearchTradesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 100, with each open part of a shaped trade apart.
-	Trades        []*Status `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
-	More          bool      `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	Trades []*Status `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
+	More   bool      `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// If there are more, give this as from.
+	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1641,13 @@ func (x *SearchTradesResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *SearchTradesResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
 }
 
 type ListOpenRequest struct {
@@ -1754,7 +1772,11 @@ type ListSidesRequest struct {
 	// Lists only those with this member.
 	Counterparty string `protobuf:"bytes,2,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	// The most to list: 1,000 by default, and up to 100,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// An earlier answer's next.
+	From string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	// Lists only about so many of the oldest for each counterparty, so that one member's flood does not stand before the others' sides.
+	MostEach      uint32 `protobuf:"varint,5,opt,name=most_each,json=mostEach,proto3" json:"most_each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,10 +1832,26 @@ func (x *ListSidesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListSidesRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ListSidesRequest) GetMostEach() uint32 {
+	if x != nil {
+		return x.MostEach
+	}
+	return 0
+}
+
 type ListSidesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sides         []*Status              `protobuf:"bytes,1,rep,name=sides,proto3" json:"sides,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sides []*Status              `protobuf:"bytes,1,rep,name=sides,proto3" json:"sides,omitempty"`
+	More  bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// If there are more, give this as from.
+	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1862,10 +1900,19 @@ func (x *ListSidesResponse) GetMore() bool {
 	return false
 }
 
+func (x *ListSidesResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 type ListCancellationRequestsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most to list: 1,000 by default, and up to 100,000.
-	Limit         uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// An earlier answer's next.
+	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1907,10 +1954,19 @@ func (x *ListCancellationRequestsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListCancellationRequestsRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
 type ListCancellationRequestsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Trades        []*Status              `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Trades []*Status              `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
+	More   bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// If there are more, give this as from.
+	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1959,10 +2015,22 @@ func (x *ListCancellationRequestsResponse) GetMore() bool {
 	return false
 }
 
+func (x *ListCancellationRequestsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 type GetFundingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most trades to list: 1,000 by default, and up to 100,000.
-	Limit         uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Leaves out both lists of trades.
+	NeedsOnly bool `protobuf:"varint,2,opt,name=needs_only,json=needsOnly,proto3" json:"needs_only,omitempty"`
+	// An earlier answer's next_at_risk, and its next_held.
+	AtRiskFrom    string `protobuf:"bytes,3,opt,name=at_risk_from,json=atRiskFrom,proto3" json:"at_risk_from,omitempty"`
+	HeldFrom      string `protobuf:"bytes,4,opt,name=held_from,json=heldFrom,proto3" json:"held_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2002,6 +2070,27 @@ func (x *GetFundingRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *GetFundingRequest) GetNeedsOnly() bool {
+	if x != nil {
+		return x.NeedsOnly
+	}
+	return false
+}
+
+func (x *GetFundingRequest) GetAtRiskFrom() string {
+	if x != nil {
+		return x.AtRiskFrom
+	}
+	return ""
+}
+
+func (x *GetFundingRequest) GetHeldFrom() string {
+	if x != nil {
+		return x.HeldFrom
+	}
+	return ""
 }
 
 type Need struct {
@@ -2108,8 +2197,11 @@ type GetFundingResponse struct {
 	AtRisk     []*Status `protobuf:"bytes,4,rep,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
 	MoreAtRisk bool      `protobuf:"varint,5,opt,name=more_at_risk,json=moreAtRisk,proto3" json:"more_at_risk,omitempty"`
 	// Trades that either party holds, whenever they are due.
-	Held          []*Status `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
-	MoreHeld      bool      `protobuf:"varint,7,opt,name=more_held,json=moreHeld,proto3" json:"more_held,omitempty"`
+	Held     []*Status `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
+	MoreHeld bool      `protobuf:"varint,7,opt,name=more_held,json=moreHeld,proto3" json:"more_held,omitempty"`
+	// Each is set if its list has more.
+	NextAtRisk    string `protobuf:"bytes,8,opt,name=next_at_risk,json=nextAtRisk,proto3" json:"next_at_risk,omitempty"`
+	NextHeld      string `protobuf:"bytes,9,opt,name=next_held,json=nextHeld,proto3" json:"next_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2191,6 +2283,20 @@ func (x *GetFundingResponse) GetMoreHeld() bool {
 		return x.MoreHeld
 	}
 	return false
+}
+
+func (x *GetFundingResponse) GetNextAtRisk() string {
+	if x != nil {
+		return x.NextAtRisk
+	}
+	return ""
+}
+
+func (x *GetFundingResponse) GetNextHeld() string {
+	if x != nil {
+		return x.NextHeld
+	}
+	return ""
 }
 
 type GetPositionsRequest struct {
@@ -2354,7 +2460,7 @@ type ListOutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An earlier answer's next, the number of a cycle, or empty for the beginning.
 	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	// Leaves out what settled in its first cycle. A venue must ask so.
+	// Leaves out what waits for its date, and what settled in the first cycle that tried it. A venue must ask so.
 	ExceptionsOnly bool `protobuf:"varint,2,opt,name=exceptions_only,json=exceptionsOnly,proto3" json:"exceptions_only,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2641,7 +2747,11 @@ func (x *ListMandatesResponse) GetMandates() []*MandateStatus {
 }
 
 type ListReservationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most to list, up to 100,000. Without it they are all listed.
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// An earlier answer's next.
+	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2676,10 +2786,26 @@ func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
 	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
+func (x *ListReservationsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListReservationsRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
 type ListReservationsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Margins       []*Reservation         `protobuf:"bytes,1,rep,name=margins,proto3" json:"margins,omitempty"`
-	Guarantees    []*Reservation         `protobuf:"bytes,2,rep,name=guarantees,proto3" json:"guarantees,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Margins    []*Reservation         `protobuf:"bytes,1,rep,name=margins,proto3" json:"margins,omitempty"`
+	Guarantees []*Reservation         `protobuf:"bytes,2,rep,name=guarantees,proto3" json:"guarantees,omitempty"`
+	// If there are more, give this as from.
+	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2726,6 +2852,13 @@ func (x *ListReservationsResponse) GetGuarantees() []*Reservation {
 		return x.Guarantees
 	}
 	return nil
+}
+
+func (x *ListReservationsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
 }
 
 type GetStatementRequest struct {
@@ -3720,12 +3853,14 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.TargetR\x06target\"v\n" +
 	"\fFindResponse\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.RecordR\x06record\x122\n" +
-	"\x06status\x18\x02 \x01(\v2\x1a.korvane.gateway.v1.StatusR\x06status\")\n" +
+	"\x06status\x18\x02 \x01(\v2\x1a.korvane.gateway.v1.StatusR\x06status\"=\n" +
 	"\x13SearchTradesRequest\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"^\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\"r\n" +
 	"\x14SearchTradesResponse\x122\n" +
 	"\x06trades\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x06trades\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"A\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"A\n" +
 	"\x0fListOpenRequest\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"|\n" +
@@ -3734,21 +3869,31 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"n\n" +
+	"incomplete\"\x9f\x01\n" +
 	"\x10ListSidesRequest\x12 \n" +
 	"\vallegements\x18\x01 \x01(\bR\vallegements\x12\"\n" +
 	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"Y\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12\x1b\n" +
+	"\tmost_each\x18\x05 \x01(\rR\bmostEach\"m\n" +
 	"\x11ListSidesResponse\x120\n" +
 	"\x05sides\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x05sides\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"7\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"K\n" +
 	"\x1fListCancellationRequestsRequest\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"j\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\"~\n" +
 	" ListCancellationRequestsResponse\x122\n" +
 	"\x06trades\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x06trades\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\")\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"\x87\x01\n" +
 	"\x11GetFundingRequest\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"\x92\x01\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"needs_only\x18\x02 \x01(\bR\tneedsOnly\x12 \n" +
+	"\fat_risk_from\x18\x03 \x01(\tR\n" +
+	"atRiskFrom\x12\x1b\n" +
+	"\theld_from\x18\x04 \x01(\tR\bheldFrom\"\x92\x01\n" +
 	"\x04Need\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\tR\x03day\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x14\n" +
@@ -3756,7 +3901,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x03out\x18\x04 \x01(\tR\x03out\x12\x0e\n" +
 	"\x02in\x18\x05 \x01(\tR\x02in\x12\x14\n" +
 	"\x05short\x18\x06 \x01(\tR\x05short\x12\x14\n" +
-	"\x05worst\x18\a \x01(\tR\x05worst\"\xb0\x02\n" +
+	"\x05worst\x18\a \x01(\tR\x05worst\"\xef\x02\n" +
 	"\x12GetFundingResponse\x12\x16\n" +
 	"\x06cutoff\x18\x01 \x01(\tR\x06cutoff\x12.\n" +
 	"\x05needs\x18\x02 \x03(\v2\x18.korvane.gateway.v1.NeedR\x05needs\x12.\n" +
@@ -3765,7 +3910,10 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\fmore_at_risk\x18\x05 \x01(\bR\n" +
 	"moreAtRisk\x12.\n" +
 	"\x04held\x18\x06 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x04held\x12\x1b\n" +
-	"\tmore_held\x18\a \x01(\bR\bmoreHeld\"\x15\n" +
+	"\tmore_held\x18\a \x01(\bR\bmoreHeld\x12 \n" +
+	"\fnext_at_risk\x18\b \x01(\tR\n" +
+	"nextAtRisk\x12\x1b\n" +
+	"\tnext_held\x18\t \x01(\tR\bnextHeld\"\x15\n" +
 	"\x13GetPositionsRequest\"r\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1c\n" +
@@ -3794,13 +3942,16 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"incomplete\x12 \n" +
 	"\vapproximate\x18\a \x01(\bR\vapproximate\"U\n" +
 	"\x14ListMandatesResponse\x12=\n" +
-	"\bmandates\x18\x01 \x03(\v2!.korvane.gateway.v1.MandateStatusR\bmandates\"\x19\n" +
-	"\x17ListReservationsRequest\"\x96\x01\n" +
+	"\bmandates\x18\x01 \x03(\v2!.korvane.gateway.v1.MandateStatusR\bmandates\"C\n" +
+	"\x17ListReservationsRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\"\xaa\x01\n" +
 	"\x18ListReservationsResponse\x129\n" +
 	"\amargins\x18\x01 \x03(\v2\x1f.korvane.gateway.v1.ReservationR\amargins\x12?\n" +
 	"\n" +
 	"guarantees\x18\x02 \x03(\v2\x1f.korvane.gateway.v1.ReservationR\n" +
-	"guarantees\"c\n" +
+	"guarantees\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"c\n" +
 	"\x13GetStatementRequest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
 	"\x05cycle\x18\x02 \x01(\x04H\x00R\x05cycle\x12\x12\n" +

@@ -250,7 +250,7 @@ type GatewayServiceClient interface {
 	ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error)
 	// Lists unmatched sides.
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
-	// Lists the open trades that a counterparty has asked to cancel. It reads every open trade.
+	// Lists the open trades that a counterparty has asked to cancel.
 	ListCancellationRequests(context.Context, *v1.ListCancellationRequestsRequest) (*v1.ListCancellationRequestsResponse, error)
 	// Says what to fund before the next cut-off, and which trades are held, failing or at risk.
 	GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error)
@@ -300,7 +300,7 @@ type GatewayServiceHandler interface {
 	ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error)
 	// Lists unmatched sides.
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
-	// Lists the open trades that a counterparty has asked to cancel. It reads every open trade.
+	// Lists the open trades that a counterparty has asked to cancel.
 	ListCancellationRequests(context.Context, *v1.ListCancellationRequestsRequest) (*v1.ListCancellationRequestsResponse, error)
 	// Says what to fund before the next cut-off, and which trades are held, failing or at risk.
 	GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error)

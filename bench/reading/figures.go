@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+// A figure is something that the member does a few times.
+type figure struct {
+	name  string
+	times int
+	// do returns how many rows it has dealt with, if a rate is of interest.
+	do func(context.Context, *day) (rows int, _ error)
+}
+
+var figures = []figure{
+	{name: "needs", times: 5, do: func(ctx context.Context, d *day) (int, error) { return 0, d.funding(ctx, `{"needsOnly": true}`, 0) }},
+	{name: "funding", times: 5, do: func(ctx context.Context, d *day) (int, error) { return 0, d.funding(ctx, `{}`, min(len(d.held), 1000)) }},
+	{name: "requests", times: 5, do: func(ctx context.Context, d *day) (int, error) {
+		a, err := d.gateway.call(ctx, "ListCancellationRequests", `{}`)
+		return 0, expect(err, "requests", len(a.Trades), min(len(d.requested), 1000))
+	}},
+	{name: "outcomes", times: 5, do: func(ctx context.Context, d *day) (int, error) {
+		_, err := d.gateway.call(ctx, "ListOutcomes", `{}`)
+		return 0, err
+	}},
+	{name: "exceptions", times: 3, do: func(ctx context.Context, d *day) (int, error) {
+		a, err := d.gateway.call(ctx, "ListOutcomes", `{"exceptionsOnly": true}`)
+		return 0, expect(err, "exceptions", len(a.Outcomes), 0)
+	}},
+	{name: "search", times: 2, do: func(ctx context.Context, d *day) (int, error) {
+		a, err := d.gateway.call(ctx, "SearchTrades", `{"text": "T7"}`)
+		return 0, expect(err, "trades found", len(a.Trades), 1)
+	}},
+}
+
+func expect[T comparable](err error, what string, got, want T) error {
+	if err == nil && got != want {
+		return fmt.Errorf("the %s are %v, and should be %v", what, got, want)
+	}
+	return err
+}
+
+// measure prints each time, with pauses between that fall in different parts of a cycle.
+func (f figure) measure(ctx context.Context, d *day) error {
+	fmt.Printf("%-12s", f.name)
+	defer fmt.Println()
+	for range f.times {
+		time.Sleep(*cycle / 4)
+		before, _ := d.gateway.usage()
+		began := time.Now()
+		rows, err := f.do(ctx, d)
+		took := time.Since(began).Seconds()
+		if err != nil {
+			fmt.Printf("  failed after %.1f s", took)
+			return fmt.Errorf("%s: %w", f.name, err)
+		}
+		fmt.Printf("  %.3f s", took)
+		if after, peak := d.gateway.usage(); rows > 0 {
+			fmt.Printf(" (%.0f a second, %.1f us of the gateway each, peak %d MB)", float64(rows)/took, (after-before)*1e6/float64(rows), peak)
+		}
+	}
+	return nil
+}
+
+func (d *day) funding(ctx context.Context, request string, held int) error {
+	a, err := d.gateway.call(ctx, "GetFunding", request)
+	var pays string
+	for _, need := range slices.Concat(a.Needs, a.Later) {
+		if need.Asset == protocol.CashName {
+			pays = need.Out
+		}
+	}
+	return expect(expect(err, "payments", pays, fmt.Sprintf("%d.%02d", d.pays/100, d.pays%100)), "trades on hold", len(a.Held), held)
+}
