@@ -142,6 +142,9 @@ func (n *Network) AnswersEarlySides() bool { return n.ProtocolVersion() >= 4 }
 // TellsWhenReservationsDiffer reports whether a beneficiary that names another amount or asset in a draw or a release is told so, and not that there is no such reservation.
 func (n *Network) TellsWhenReservationsDiffer() bool { return n.ProtocolVersion() >= 4 }
 
+// RecoversFromClosingStates reports whether a recovery may name closing states, at which its new nodes begin in place of the genesis.
+func (n *Network) RecoversFromClosingStates() bool { return n.ProtocolVersion() >= 4 }
+
 // DatesReservations reports whether the council remembers, of a reservation that has ended, the cycle in which it was locked.
 func (n *Network) DatesReservations() bool { return n.ProtocolVersion() >= 4 }
 

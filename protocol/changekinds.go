@@ -129,6 +129,10 @@ func firstVersionOf(change Change) int {
 		if c.Total == BookTotal {
 			return 2
 		}
+	case Recovery:
+		if c.From != "" {
+			return 4
+		}
 	}
 	return cmp.Or(changeKinds[change.Append(nil)[0]].since, maxVersion+1)
 }

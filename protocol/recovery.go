@@ -37,6 +37,9 @@ type Recovery struct {
 	Funded uint32
 	// Found is what the lost council must have ordered after Kept, since the ledgers have what follows from it: a list of claims for each block, end to end.
 	Found string
+	// From is empty if the new nodes run the history again from the genesis. Otherwise, from version 4, it has for each of the group's audit logs
+	// the digest of the closing state at which they begin, or zeros, end to end.
+	From string
 	// Consent is the issuer's signature of [Network.RecoveryDigest] if the group is a ledger, and otherwise zero.
 	Consent edsig.Signature
 }
@@ -104,7 +107,7 @@ func (c Recovery) appendTerms(b []byte) []byte {
 
 // Append implements Change.
 func (c Recovery) Append(b []byte) []byte {
-	return appendFramed(b, tagRecovery, append(c.appendTerms(nil), c.Consent[:]...))
+	return appendFramed(b, tagRecovery, append(append(c.appendTerms(nil), c.Consent[:]...), c.From...))
 }
 
 func readRecovery(r *wire.Reader) (c Recovery) {
@@ -123,11 +126,22 @@ func readRecovery(r *wire.Reader) (c Recovery) {
 	c.Funded = r.Uint32()
 	c.Found = r.Text()
 	c.Consent = r.Signature()
+	c.From = string(r.Rest())
 	return c
 }
 
 // RecoveryDigest returns what a ledger's issuer signs to ask for its recovery, and to make the deposits in its replay.
-func (n *Network) RecoveryDigest(c Recovery) Hash { return n.digest(labelRecovery, c.appendTerms(nil)) }
+func (n *Network) RecoveryDigest(c Recovery) Hash {
+	return n.digest(labelRecovery, append(c.appendTerms(nil), c.From...))
+}
+
+// ClosingStates decodes From.
+func (c Recovery) ClosingStates() (digests []Hash) {
+	for digest := range slices.Chunk([]byte(c.From), len(Hash{})) {
+		digests = append(digests, Hash(digest))
+	}
+	return digests
+}
 
 // HasGap reports whether the recovery gives up history for which a quorum had signed.
 func (c Recovery) HasGap() bool { return !c.Kept.Covers(c.Signed) }
@@ -158,6 +172,9 @@ func (c Recovery) Summary() string {
 // String implements Change.
 func (c Recovery) String() string {
 	sentences := []string{c.Summary(), fmt.Sprintf("That history has the hash %x.", c.History)}
+	if c.From != "" {
+		sentences = append(sentences, fmt.Sprintf("The new nodes begin at the closing state %x.", c.From[:min(len(c.From), len(Hash{}))]))
+	}
 	for _, seat := range c.seats() {
 		sentences = append(sentences, seat.String())
 	}
@@ -177,7 +194,7 @@ func (c Recovery) check() error {
 		return ErrMalformed
 	case c.Height > MaxRecoveryHeight || c.Height < RecoveryLeap || c.Height-RecoveryLeap < c.Kept.Height:
 		return errors.New("a recovery must go on well above the heights that it keeps")
-	case c.Group.IsLedger() && c.Found != "":
+	case c.Group.IsLedger() && (c.Found != "" || len(c.From) > len(Hash{})), len(c.From)%len(Hash{}) != 0, len(c.From) > (1+MaxShards)*len(Hash{}):
 		return ErrMalformed
 	}
 	for _, seat := range c.seats() {

@@ -189,6 +189,7 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 	cmd.Flags().StringVar(&reports, "reports", "", "`folder` of shards' reports, which is written with --shards and otherwise read")
 	cmd.Flags().String("key", "", "your own key `file`, which signs results and shards' reports")
 	cmd.Flags().String("results", "", "your own `folder` of earlier audits' results, to go on from and to add to")
+	cmd.Flags().String("ledger", "", "audit only this `ledger`, titlenet or reserve, as its issuer can")
 	cmd.Flags().Bool("from-closing-state", false, "begin at the latest closing state, unless there is a result to go on from")
 	cmd.Flags().StringVar(&earlier, "extends", "", "`folder` of an earlier export, which this one must extend")
 	cmd.Flags().StringVar(&balances, "balances", "", "print the balances at the end of this `cycle`, or with \"end\" the last ones, if the history is sound")
@@ -197,6 +198,11 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 	cmd.MarkFlagsMutuallyExclusive("balances", "shards")
 	cmd.MarkFlagsMutuallyExclusive("salvaged", "shards")
 	cmd.MarkFlagsMutuallyExclusive("results", "reports")
+	cmd.MarkFlagsMutuallyExclusive("ledger", "reports")
+	cmd.MarkFlagsMutuallyExclusive("ledger", "shards")
+	cmd.MarkFlagsMutuallyExclusive("ledger", "balances")
+	cmd.MarkFlagsMutuallyExclusive("ledger", "extends")
+	cmd.MarkFlagsMutuallyExclusive("ledger", "salvaged")
 	cmd.MarkFlagsMutuallyExclusive("from-closing-state", "reports")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -209,6 +215,9 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 		}
 		if signs := reports != "" || cmd.Flag("results").Value.String() != ""; signs != cmd.Flags().Changed("key") {
 			return usageErrorf("--results and --reports each need --key, and nothing else does")
+		}
+		if cmd.Flags().Changed("ledger") {
+			return auditLedger(cmd, network, dir, asJSON)
 		}
 		if shards != "" {
 			report, passed, err := auditShards(cmd, network, dir, reports, earlier, shards)
@@ -273,10 +282,7 @@ func tellLocksInDoubt(out io.Writer, locks []audit.LockInDoubt) {
 func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earlier, balances string) (_ *audit.Report, passed bool, _ error) {
 	a, err := audit.New(network, dir)
 	if err == nil {
-		err = useOwnWork(cmd, a, reports)
-	}
-	if fromClosing, _ := cmd.Flags().GetBool("from-closing-state"); err == nil && fromClosing {
-		err = a.FromClosingState()
+		err = chooseStart(cmd, a, reports)
 	}
 	if err == nil && earlier != "" {
 		err = a.Extends(earlier)
@@ -302,6 +308,36 @@ func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports, earli
 	passed = err == nil && report.Passed
 	end(passed)
 	return report, passed, err
+}
+
+func auditLedger(cmd *cobra.Command, network *protocol.Network, dir string, asJSON bool) error {
+	issuer, err := deploy.ParseOperator(cmd.Flag("ledger").Value.String())
+	if err != nil || !issuer.Group.IsLedger() {
+		return usageErrorf("--ledger takes titlenet or reserve")
+	}
+	a, err := audit.NewOfLedger(network, dir, issuer.Group)
+	if err == nil {
+		err = chooseStart(cmd, a, "")
+	}
+	if err != nil {
+		return err
+	}
+	a.Confirm = confirmOnline(network)
+	end := showAudit(cmd, a)
+	report, err := a.RunLedger(cmd.Context())
+	end(err == nil && report.Passed)
+	if err != nil {
+		return err
+	}
+	return tellVerdict(cmd.OutOrStdout(), asJSON, report, report.Passed)
+}
+
+func chooseStart(cmd *cobra.Command, a *audit.Audit, reports string) error {
+	err := useOwnWork(cmd, a, reports)
+	if fromClosing, _ := cmd.Flags().GetBool("from-closing-state"); err == nil && fromClosing {
+		return a.FromClosingState()
+	}
+	return err
 }
 
 // useOwnWork gives an audit the auditor's earlier results, or its shards' reports.

@@ -17,6 +17,7 @@ import (
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/internal/storage/vfs"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/recovery"
@@ -49,6 +50,22 @@ type rescuer struct {
 	caller
 	path string
 	plan *recovery.Plan
+	// resultsDir and resultsKey are empty unless the audit is to go on from an earlier one.
+	resultsDir, resultsKey string
+}
+
+func (r *rescuer) resultsFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.resultsDir, "results", "", "`folder` of your own audits' results, so that only the history since their last closing state is run again")
+	cmd.Flags().StringVar(&r.resultsKey, "results-key", "", "the key `file` that has signed those results")
+	cmd.MarkFlagsRequiredTogether("results", "results-key")
+}
+
+func (r *rescuer) results() (recovery.Results, error) {
+	if r.resultsDir == "" {
+		return recovery.Results{}, nil
+	}
+	key, err := config.ReadKey(r.resultsKey)
+	return recovery.Results{Dir: r.resultsDir, Key: key}, err
 }
 
 // bind has the command run act. With begins, the plan's file must be new, and otherwise it is read first.
@@ -109,7 +126,11 @@ func (r *rescuer) check(ctx context.Context, history string) error {
 	if err = cmp.Or(err, change.OwnsUpTo(marks)); err != nil || history == "" {
 		return err
 	}
-	if err := r.plan.Check(ctx, r.network, history, marks, r.confirm); err != nil {
+	results, err := r.results()
+	if err != nil {
+		return err
+	}
+	if err := r.plan.Check(ctx, r.network, history, marks, r.confirm, results); err != nil {
 		return err
 	}
 	return r.plan.Rehearse(ctx, r.network, history, warnings(r.cmd))
@@ -126,8 +147,16 @@ func (r *rescuer) rehearse(ctx context.Context, history string) error {
 	if err != nil {
 		return err
 	}
+	results, err := r.results()
+	if err != nil {
+		return err
+	}
+	folder, err := daily.List(history)
+	if err != nil {
+		return err
+	}
 	lacking := slices.DeleteFunc(audit.AllParts(r.genesis), func(part audit.Part) bool {
-		return !part.Group.IsLedger() || isThere(filepath.Join(history, auditlog.Ledger(part.Group).File()))
+		return !part.Group.IsLedger() || len(folder.Log(auditlog.Ledger(part.Group)).Parts) > 0
 	})
 	if slices.ContainsFunc(lacking, func(part audit.Part) bool { return !isThere(part.KeyFile) }) {
 		return fmt.Errorf("%s needs new exports of both ledgers, so that the recovery can be tried before the council is dismissed", history)
@@ -142,12 +171,12 @@ func (r *rescuer) rehearse(ctx context.Context, history string) error {
 		if err := vfs.Shadow(history, trial); err != nil {
 			return err
 		}
-		if err := audit.Export(ctx, r.connections, trial, lacking, r.timeout, r.cmd.ErrOrStderr()); err != nil {
+		if _, err := audit.ExportNew(ctx, r.connections, client.Addition{To: trial}, lacking, r.timeout, r.cmd.ErrOrStderr()); err != nil {
 			return err
 		}
 		history = trial
 	}
-	tried, err := recovery.RehearseDismissal(ctx, r.network, history, marks, r.confirm, taken, warnings(r.cmd))
+	tried, err := recovery.RehearseDismissal(ctx, r.network, history, marks, r.confirm, taken, warnings(r.cmd), results)
 	if err != nil {
 		return fmt.Errorf("the council could not be recovered from this history, so its dismissal is not signed: %w", err)
 	}
@@ -221,11 +250,13 @@ func planCommand() *cobra.Command {
 all three parts. The lost group's part is from export --disk, or from an earlier export. The others
 must be new. Plan audits them together, holds them against the signed heads that the other groups
 keep, and replays what those groups hold. It needs no key, and changes nothing but FILE.
-For a ledger it also writes FILE.receipts. With that, the issuer needs only its own part to sign.`,
+For a ledger it also writes FILE.receipts. With that, the issuer needs only its own part to sign.
+With --results, the audit and the new nodes begin at the last closing state that your audits have checked.`,
 		Example: "  korvane recover plan --history history plan.json new/public.json",
 		Args:    cobra.MinimumNArgs(2),
 	}
 	cmd.Flags().StringVar(&history, "history", "", "`folder` of the export")
+	r.resultsFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	return r.bind(cmd, true, func(ctx context.Context, args []string) error {
 		q := recovery.Request{History: history, Confirm: r.confirm, Lapses: time.Now().Add(decreeLife)}
@@ -242,6 +273,10 @@ For a ledger it also writes FILE.receipts. With that, the issuer needs only its 
 			return err
 		}
 		q.Network = r.network
+		q.Results, err = r.results()
+		if err != nil {
+			return err
+		}
 		r.plan, err = recovery.Draft(ctx, q)
 		if err != nil {
 			return err
@@ -277,7 +312,8 @@ func signPlanCommand() *cobra.Command {
 approve that as a motion. Five operators sign the council's dismissal, and later its plan, and pass
 the file on. Read it first with korvane recover show: a signature cannot be taken back.
 Sign works a plan out again from --history, and so does not trust whoever planned it. It then
-tries the restore, in the temporary folder. For a dismissal it tries both the plan and the restore.`,
+tries the restore, in the temporary folder. For a dismissal it tries both the plan and the restore.
+It takes no closing state that it has not checked. Without --results, it checks from the genesis.`,
 		Example: `  korvane recover sign --key issuer.key --history history plan.json
   korvane recover sign --key operator.key --authority 3 --history history dismissal.json`,
 		Args: cobra.ExactArgs(1),
@@ -286,6 +322,7 @@ tries the restore, in the temporary folder. For a dismissal it tries both the pl
 	cmd.Flags().StringVar(&authority, "authority", "", "the `number` of the authority whose operator you are")
 	cmd.Flags().StringVar(&history, "history", "", "`folder` of the export from which the group is to be recovered")
 	cmd.Flags().BoolVar(&forGood, "without-recovery", false, "sign a dismissal untried, to shut out a council that a new genesis will replace")
+	r.resultsFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("history", "without-recovery")
 	cobra.CheckErr(cmd.MarkFlagRequired("key"))
 	return r.bind(cmd, false, func(ctx context.Context, _ []string) error {
@@ -345,17 +382,21 @@ func restoreCommand() *cobra.Command {
 	var r rescuer
 	var history string
 	var configs []string
+	var withArchive bool
 	cmd := &cobra.Command{
 		Use:   "restore --history DIR --config FILE... FILE",
 		Short: "Fill a new node's empty data folder from the history that was approved",
 		Long: `Restore waits until the recovery has given the node its seat. It then runs the lost group's part
 of the export again, and checks it against the hash that was approved. Start the node afterwards.
-Restore at least a quorum of the group. The others can start empty, and fetch what they lack.`,
+Restore at least a quorum of the group. The others can start empty, and fetch what they lack.
+If the plan begins at closing states, restore one more node with --archive. That takes longer, and
+gives it the days before those, which the others then fetch from it.`,
 		Example: "  korvane recover restore --history history --config new/reserve-0/node.toml plan.json",
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&history, "history", "", "`folder` with the lost group's part of the export")
 	cmd.Flags().StringArrayVar(&configs, "config", nil, "the new node's node.toml `file`; give it again for each of its workers")
+	cmd.Flags().BoolVar(&withArchive, "archive", false, "also fill the archive folder with the days before the plan's closing states")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", time.Minute, "how long to wait for the seat")
 	cmd.Flags().BoolVar(&r.json, "json", false, "print JSON")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("history"), cmd.MarkFlagRequired("config")))
@@ -375,7 +416,11 @@ Restore at least a quorum of the group. The others can start empty, and fetch wh
 			return exitError{code: exitNoAnswer, error: fmt.Errorf("no handover has given %s to these keys: %w. "+
 				"If a ledger's recovery was enacted, the lost nodes answered the council after its export, so plan again with new keys", node[0].ID, err)}
 		}
-		if err := recovery.Restore(cmd.Context(), node, history, r.plan, warnings(cmd)); err != nil {
+		restore := recovery.Restore
+		if withArchive {
+			restore = recovery.RestoreWithArchive
+		}
+		if err := restore(cmd.Context(), node, history, r.plan, warnings(cmd)); err != nil {
 			return err
 		}
 		return tell(cmd.OutOrStdout(), r.json, map[string]bool{"restored": true}, fmt.Sprintf("Restored %s. Start it, with any workers.\n", node[0].ID))

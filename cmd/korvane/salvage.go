@@ -17,7 +17,7 @@ func warnings(cmd *cobra.Command) *slog.Logger {
 
 // exportDisk is the command export, with --disk.
 func exportDisk(cmd *cobra.Command, configs []string, dir string, asJSON bool) error {
-	if err := refuseFlags(cmd, "with --disk", "genesis", "as", "key", "shards", "timeout"); err != nil {
+	if err := refuseFlags(cmd, "with --disk", "genesis", "as", "key", "shards", "timeout", "from-closing-state"); err != nil {
 		return err
 	}
 	from, err := recovery.LoadProcesses(configs, config.LoadWithoutKeys)

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"context"
 	"path/filepath"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/storage/daily"
 )
@@ -34,4 +36,27 @@ func (c *checkpoints) keepIfClosing(next checkpoint) {
 	if err := c.ClosingStates().Keep(*next.closes, next.parts()...); err != nil {
 		c.self.Log.Error("cannot keep the day's closing state, so this node will not sign it", "state_machine", c.name, "err", err)
 	}
+}
+
+// Adopt has a state machine in a [Workshop] begin at a closing state, as it would at its peers' checkpoint. All that it needs at hand must be stored.
+func (f *Follower[M, Out]) Adopt(ctx context.Context, state daily.State) error {
+	saved, err := wire.Parse(state.Checkpoint, readCheckpoint)
+	if err == nil {
+		err = f.unfetched.note(f.loaded(), saved.contents)
+	}
+	if err == nil {
+		err = f.write(saved)
+	}
+	if err != nil {
+		return err
+	}
+	return f.restore(ctx, saved)
+}
+
+// PutArchived stores blobs in the archive folder.
+func (f *Fetcher) PutArchived(blobs ...[]byte) error {
+	if f.coldStorage.chosen {
+		return f.coldStorage.putIfMarked(blobs...)
+	}
+	return f.coldStorage.put(blobs...)
 }

@@ -163,10 +163,7 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 	serial.archived = func() bool { return shelf.Date < c.loaded().From } // A round may take days.
 	if shelf.Date < contents.From {
 		lasting.put = f.putLasting
-		serial.put = f.coldStorage.put
-		if f.coldStorage.chosen {
-			serial.put = f.coldStorage.putIfMarked
-		}
+		serial.put = f.PutArchived
 		// The node will say that it has this day, and a copy in memory is no proof of that.
 		f.Blobs.ForgetRecent()
 		f.lasting.ForgetRecent()

@@ -1,12 +1,15 @@
 package daily
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"korvane.example/korvane/internal/storage/auditlog"
@@ -105,4 +108,36 @@ func (b *Blobs) lookThrough(files *[]File, locate func(io.ReaderAt, int64, func(
 	}
 	*files = (*files)[:len(*files)-1]
 	return nil
+}
+
+// EachBlob gives take every blob in the files up to a closing state, and that one's too. It fails at the first that is damaged.
+func (l Log) EachBlob(upTo uint64, take func(blob []byte) error) error {
+	each := func(f File, locate func(io.ReaderAt, int64, func(protocol.Hash, int64, int)) error) error {
+		one := &Blobs{places: map[protocol.Hash]place{}}
+		if err := one.lookThrough(&[]File{f}, locate); err != nil {
+			return err
+		}
+		for _, hash := range slices.SortedFunc(maps.Keys(one.places), func(a, b protocol.Hash) int { return cmp.Compare(one.places[a].offset, one.places[b].offset) }) {
+			blob, err := one.Volume(hash)
+			if err == nil {
+				err = take(blob)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var err error
+	for _, part := range l.Parts {
+		if part.After < upTo && err == nil {
+			err = each(part, auditlog.LocateBlobs)
+		}
+	}
+	for _, c := range l.Closings {
+		if c.After <= upTo && err == nil {
+			err = each(c.File, locateBlobs)
+		}
+	}
+	return err
 }

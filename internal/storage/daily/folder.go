@@ -127,6 +127,21 @@ func (l Log) Last(net *protocol.Network) (*auditlog.Reader, error) {
 	return r.open(l.Parts[len(l.Parts)-1])
 }
 
+// OpenPart returns a reader from the start of one of the parts.
+func (l Log) OpenPart(net *protocol.Network, index int) (*Reader, error) {
+	r := &Reader{log: l, net: net}
+	first, err := r.open(l.Parts[index])
+	r.Reader = first
+	if err == nil && index+1 < len(l.Parts) {
+		err = r.join(l.Parts[index+1:])
+	}
+	if err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
 // End returns the head after the last audit record. A signed head has only its hash, so this reads the last part.
 func (l Log) End(net *protocol.Network) (auditlog.Head, error) {
 	r := &Reader{log: l, net: net}
@@ -142,15 +157,14 @@ func (l Log) End(net *protocol.Network) (auditlog.Head, error) {
 }
 
 // Open returns a reader of the audit records after a head, which is zero for the genesis.
-func (l Log) Open(net *protocol.Network, after auditlog.Head) (_ *Reader, err error) {
+func (l Log) Open(net *protocol.Network, after auditlog.Head) (*Reader, error) {
 	parts := l.PartsAfter(after.AuditRecords)
 	if parts == nil {
 		return nil, ErrMissing
 	}
-	r := &Reader{log: l, net: net}
-	r.Reader, err = r.open(parts[0])
-	if err == nil && len(parts) > 1 {
-		err = r.join(parts[1:])
+	r, err := l.OpenPart(net, len(l.Parts)-len(parts))
+	if err != nil {
+		return nil, err
 	}
 	for err == nil && r.AuditRecords() < after.AuditRecords {
 		err = r.Skim(func(auditlog.Head, []byte) error { return nil })

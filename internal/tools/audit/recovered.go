@@ -13,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/protocol"
 )
 
@@ -25,7 +26,16 @@ type Remains struct {
 	Silence [len(protocol.Groups)]uint64
 	// Beyond has, by ledger, the instructions and receipts that the other groups hold, from the first of which the lost group's history lacks either.
 	Beyond [len(protocol.Groups)][]ledger.Exchange
+	// Began has the closing state at which the audit of each of the lost group's audit logs began, or zero. Checked has the digests
+	// of the last few that this audit or an earlier one has checked.
+	Began   []daily.Signed
+	Checked []protocol.Hash
+	// TakenBefore is how many instructions a lost ledger had taken where its audit began.
+	TakenBefore uint64
 }
+
+// ErrBeganTooLate says that another group's audit began after something that the lost group's history lacks. One from an earlier result may not.
+var ErrBeganTooLate = errors.New("the last audit's result is from after the end of the lost group's history")
 
 // A loss is a group whose part of the export may end before the others'.
 type loss struct {
@@ -35,6 +45,7 @@ type loss struct {
 	Remains
 	// reached is, by ledger, the last exchange that the lost group's history has. It is set once that has been played.
 	reached [len(protocol.Groups)]uint64
+	late    bool
 }
 
 // Lost says that a group is to be recovered from this export. Its part alone may be one node's word, or that of retired keys.
@@ -62,13 +73,34 @@ func (s *loss) note(in protocol.Group, b machine.Bulletin) {
 // play has the lost group's history played before the others'.
 func (s *loss) play(c *councilAudit, ledgers []*ledgerAudit, play func(protocol.Group)) {
 	if s != nil {
+		if s.group.IsLedger() {
+			s.TakenBefore = ledgers[s.group-protocol.TitleNet].Taken()
+		}
 		play(s.group)
 		s.Council = c.Inline
 		s.Council.Chooser = nil
 		for _, l := range ledgers {
 			g := l.name.Group
 			s.Ledgers[g] = l.Ledger
-			s.reached[g] = max(l.Taken(), c.Received(g)) // Only the lost group's is above zero.
+			if s.is(g) {
+				s.reached[g] = l.Taken()
+				s.late = s.late || c.Issued(g) > l.Taken()
+			} else if s.is(protocol.Council) {
+				s.reached[g] = c.Received(g)
+				s.late = s.late || l.Taken() > c.Received(g)
+			}
+		}
+		for _, r := range c.audit.replayedLogs {
+			if s.is(r.name.Group) {
+				s.Began = append(s.Began, r.days.start)
+				s.Checked = append(s.Checked, r.checked()...)
+				// Only a commit binds a shard's audit log to what the other groups hold.
+				s.late = s.late || s.is(protocol.Council) && r.days.start.Cycle > c.Settled()
+			}
+		}
+		if s.late {
+			c.audit.fail(ErrBeganTooLate)
+			return
 		}
 	}
 	var all sync.WaitGroup

@@ -123,6 +123,9 @@ func (a *Audit) goOnFrom(number uint64) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if len(earlier.ends) > len(a.replayedLogs) && !a.results.readOnly {
+		return fmt.Errorf("%s is of an audit of all the groups: name another folder of results", path)
+	}
 	a.results.earlier = earlier
 	a.results.earlierPath = path
 	a.unbooked = earlier.unchecked != nil

@@ -79,6 +79,9 @@ func (a *Audit) FromClosingState() error {
 	return nil
 }
 
+// BeginsAtClosingState reports whether the audit is to take a closing state on its group's word, or an earlier one has.
+func (a *Audit) BeginsAtClosingState() bool { return a.unbooked }
+
 // beginAtFirst has the audit of an audit log begin as early as the export allows.
 func (r *replayedLog) beginAtFirst() error {
 	first := slices.IndexFunc(r.files.Closings, func(c daily.ClosingFile) bool { return r.files.PartsAfter(c.After) != nil })

@@ -122,13 +122,15 @@ func (s source) boundUpTo(ctx context.Context, height uint64, signed []protocol.
 	}
 	if s.group == protocol.Council {
 		cuts := func(a protocol.Attestation) bool { return a.Claim.Kind == protocol.Cut && a.Claim.Number >= settled }
-		_, err = s.read(ctx, auditlog.Council, bound, func(_ *auditlog.Reader, b *auditlog.Block) error {
+		before, known := s.beforeCut(settled)
+		early := func(b *auditlog.Block) bool { return b.Height <= before+1 }
+		_, err = s.read(ctx, auditlog.Council, reading{early: early, upTo: bound}, func(_ *auditlog.Reader, b *auditlog.Block) error {
 			if b != nil && slices.ContainsFunc(b.Attestations(), cuts) {
 				bound = min(bound, b.Height-1)
 			}
 			return nil
 		})
-		if settled == 0 {
+		if settled == 0 || !known {
 			bound = 0
 		}
 	}
@@ -142,10 +144,24 @@ func (s source) boundUpTo(ctx context.Context, height uint64, signed []protocol.
 	return bound, err
 }
 
+// beforeCut returns a height at which a cycle had not been cut, and reports whether the export has the council's audit log from there on.
+func (s source) beforeCut(cycle uint64) (height uint64, known bool) {
+	shard, _ := s.log(auditlog.Shard(0)) // It has been read.
+	for _, file := range slices.Backward(shard.Closings) {
+		if c, err := file.Signed(s.net); err == nil && c.Cycle < cycle {
+			height = c.Height
+			break
+		}
+	}
+	return height, s.heightBefore(auditlog.Council) <= height
+}
+
 // A logReader gives a state machine the salvaged blocks in the place of the audit records that they should lead to.
 type logReader struct {
 	next func() (consensus.Link, error, bool)
 	head *consensus.Block // has been read, and not given yet
+	// after is the height of the closing state at which the state machine began.
+	after uint64
 }
 
 // upTo gives feed the next blocks up to a height, and reports whether it came to that very one. The audit record is of that block, or nil.
@@ -163,6 +179,9 @@ func (r *logReader) upTo(height uint64, record *auditlog.Block, feed func(consen
 			break
 		}
 		r.head = nil
+		if b.Height <= r.after {
+			continue
+		}
 		reached = b.Height == height
 		b.Maker = consensus.NoMaker
 		// An export lacks the blobs of a long entry that had no effect. Those that had one are held against the group that sent them.

@@ -36,9 +36,34 @@ func readExchange(r *wire.Reader) (x exchange) {
 	return x
 }
 
-// exchanges returns all that the council has had with the ledger, given the items of the last few.
-func (s source) exchanges(ctx context.Context, last []ledger.Exchange) (all []exchange, _ error) {
-	if _, err := s.read(ctx, auditlog.Council, math.MaxUint64, func(_ *auditlog.Reader, b *auditlog.Block) error {
+// exchanges returns all that the council has had with the ledger after so many, and at least the last, given the items of the last few.
+func (s source) exchanges(ctx context.Context, after uint64, last []ledger.Exchange) ([]exchange, error) {
+	log, err := s.log(auditlog.Council)
+	if err != nil {
+		return nil, err
+	}
+	var all []exchange
+	for back := 1; ; back *= 2 {
+		part := log.Parts[max(0, len(log.Parts)-back)]
+		all, err = s.receipts(ctx, func(b *auditlog.Block) bool { return b.AuditRecord <= part.After+1 })
+		if err != nil {
+			return nil, err
+		}
+		if len(all) > 0 && all[0].Claim.Number <= after+1 || back >= len(log.Parts) {
+			break
+		}
+	}
+	for len(all) > 1 && all[0].Claim.Number <= after {
+		all = all[1:]
+	}
+	for i, x := range last {
+		all[len(all)-len(last)+i].Exchange = x
+	}
+	return all, nil
+}
+
+func (s source) receipts(ctx context.Context, early func(*auditlog.Block) bool) (all []exchange, _ error) {
+	_, err := s.read(ctx, auditlog.Council, reading{early: early, upTo: math.MaxUint64}, func(_ *auditlog.Reader, b *auditlog.Block) error {
 		if b == nil {
 			return nil
 		}
@@ -48,13 +73,16 @@ func (s source) exchanges(ctx context.Context, last []ledger.Exchange) (all []ex
 			}
 		}
 		return nil
-	}); err != nil {
-		return nil, err
+	})
+	return all, err
+}
+
+// answered returns how many receipts the council has taken, going by its last exchanges.
+func answered(exchanges []exchange) uint64 {
+	if len(exchanges) == 0 {
+		return 0
 	}
-	for i, x := range last {
-		all[len(all)-len(last)+i].Exchange = x
-	}
-	return all, nil
+	return exchanges[len(exchanges)-1].Claim.Number
 }
 
 // draftAlone is Draft for a ledger, from its own part of the history and its exchanges.
@@ -63,13 +91,18 @@ func draftAlone(ctx context.Context, q Request, exchanges []exchange) (plan *Pla
 	if err == nil {
 		err = from.ownUp(ctx, &r, q.Signed, 0)
 	}
+	if err == nil {
+		err = q.checkOwnStart(ctx, r.Group)
+	}
 	if err != nil {
 		return nil, err
 	}
+	r.From = *q.from
+	from.from = r.ClosingStates()
 	err = from.rehearse(ctx, r.Kept.Height, slog.New(slog.DiscardHandler), func(m stateMachine) error {
 		beyond, err := unreached(q.Network, r.Group, m, exchanges)
 		if err == nil {
-			plan, err = planReplay(r, m.books, beyond, uint64(len(exchanges)))
+			plan, err = planReplay(r, m.books, beyond, answered(exchanges))
 		}
 		return err
 	})
@@ -80,10 +113,14 @@ func draftAlone(ctx context.Context, q Request, exchanges []exchange) (plan *Pla
 func unreached(net *protocol.Network, g protocol.Group, m stateMachine, exchanges []exchange) (beyond []ledger.Exchange, _ error) {
 	var epoch uint32
 	for i, x := range exchanges {
-		slot := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: uint64(i) + 1}
+		slot := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: min(exchanges[0].Claim.Number, m.takenBefore+1) + uint64(i)}
 		found := slices.ContainsFunc(net.Recoveries(), func(r protocol.Recovery) bool { return r.Finds(x.Claim) })
 		var err error
-		switch own, _, issued := machine.PublishedManifests(m.Records(), slot); {
+		own, issued := x.Claim, false
+		if slot.Number > m.takenBefore { // An earlier one may be archived.
+			own, _, issued = machine.PublishedManifests(m.Records(), slot)
+		}
+		switch {
 		case x.Claim.Slot != slot || x.Epoch < epoch || !found && net.Verify(x.Attestation) != nil:
 			err = errors.New("the ledger has not signed it")
 		case issued && own != x.Claim:

@@ -21,11 +21,13 @@ import (
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 )
 
 // A follower is a [replica.Follower] of any kind.
 type follower interface {
 	Reopen(context.Context) error
+	Adopt(context.Context, daily.State) error
 	Drain(context.Context, *replica.Workshop, uint64) error
 	Feed(context.Context, consensus.Block) error
 	Checkpoint(context.Context)
@@ -41,6 +43,8 @@ type stateMachine struct {
 	node *replica.Node
 	// books is its state, if it is a ledger.
 	books *ledger.Ledger
+	// takenBefore is how many instructions that had taken at the closing state at which it was restored.
+	takenBefore uint64
 	// shards are those that it reads, if it is the council.
 	shards []stateMachine
 	// choice is what the history says that it chose in the block that it is being fed.

@@ -29,7 +29,10 @@ type Request struct {
 	Confirm Confirm
 	// Lapses is when the council's recovery does.
 	Lapses time.Time
+	// Results lets the audit go on from an earlier one, and the new nodes begin where it does.
+	Results Results
 
+	from      *string         // as in the plan that is being checked
 	admitted  protocol.Extent // as signed for, by a plan that is being checked
 	rehearsal bool            // The ledgers need not have dismissed the council yet.
 }
@@ -104,8 +107,24 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	for back := 0; ; back++ {
+		plan, err := q.draft(ctx, r, from, back)
+		switch {
+		case back > 0 && errors.Is(err, audit.ErrNoResult):
+			q.Results = Results{}
+		case q.Results.Dir == "" || !errors.Is(err, audit.ErrBeganTooLate):
+			return plan, err
+		}
+	}
+}
+
+// draft passes over so many of the latest results.
+func (q Request) draft(ctx context.Context, r protocol.Recovery, from source, back int) (*Plan, error) {
 	g := r.Group
 	a, err := audit.New(q.Network.Original(), q.History)
+	if err == nil {
+		err = q.Results.use(ctx, a, back)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +142,9 @@ func Draft(ctx context.Context, q Request) (*Plan, error) {
 	}
 	a.Lost(g, confirm, func(remains *audit.Remains) error {
 		err := from.ownUp(ctx, &r, q.Signed, remains.Council.Settled())
+		if err == nil {
+			r.From, err = q.chooseStart(remains)
+		}
 		if err != nil {
 			return err
 		}
@@ -150,22 +172,26 @@ func planLedger(ctx context.Context, from source, r protocol.Recovery, remains *
 	if remains.Silence[r.Group] < 2 && !remains.Council.Network().ShutsOut(r.Group) {
 		return nil, fmt.Errorf("the council was still hearing from %s when it was exported: export it and the other ledger again in two minutes", r.Group)
 	}
-	answered := slices.DeleteFunc(remains.Beyond[r.Group], func(x ledger.Exchange) bool { return x.Receipt == nil })
+	lacking := slices.DeleteFunc(remains.Beyond[r.Group], func(x ledger.Exchange) bool { return x.Receipt == nil })
 	r.Earlier = remains.Council.Network().RecoveriesEnacted(r.Group)
-	plan, err := planReplay(r, remains.Ledgers[r.Group], answered, remains.Council.Received(r.Group))
+	plan, err := planReplay(r, remains.Ledgers[r.Group], lacking, remains.Council.Received(r.Group))
+	after := remains.TakenBefore
+	if r.From == "" {
+		after = 0
+	}
 	if err == nil {
-		plan.exchanges, err = from.exchanges(ctx, answered)
+		plan.exchanges, err = from.exchanges(ctx, after, lacking)
 	}
 	return plan, err
 }
 
 // planReplay is given the exchanges that a ledger lacks, and how many receipts the council has taken.
-func planReplay(r protocol.Recovery, books *ledger.Ledger, answered []ledger.Exchange, received uint64) (*Plan, error) {
-	replay, err := books.Rehearse(answered)
+func planReplay(r protocol.Recovery, books *ledger.Ledger, lacking []ledger.Exchange, received uint64) (*Plan, error) {
+	replay, err := books.Rehearse(lacking)
 	if err != nil {
 		return nil, err
 	}
-	if len(answered) > 0 { // Those receipts are signed history too, even if no head is kept for them.
+	if len(lacking) > 0 { // Those receipts are signed history too, even if no head is kept for them.
 		r.Signed = r.Signed.Join(protocol.Extent{AuditRecords: r.Kept.AuditRecords + 1})
 	}
 	entry := machine.ReplayEntry(replay)

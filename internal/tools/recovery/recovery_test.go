@@ -100,7 +100,7 @@ func (s scene) recoveredLedger(p *Plan) *ledger.Ledger {
 		l = ledger.New(s.Net, cash, records)
 		must(s.t, l.Restore(snapshot))
 	}
-	_, err := source{net: s.Net, dir: s.dir}.read(s.t.Context(), auditlog.Ledger(cash), math.MaxUint64, func(_ *auditlog.Reader, b *auditlog.Block) error {
+	_, err := source{net: s.Net, dir: s.dir}.read(s.t.Context(), auditlog.Ledger(cash), reading{upTo: math.MaxUint64}, func(_ *auditlog.Reader, b *auditlog.Block) error {
 		if b != nil {
 			entries, _ := b.Raw()
 			apply(b.Height, b.Epoch, entries...)

@@ -15,8 +15,11 @@ import (
 )
 
 // RehearseDismissal returns how the council would be recovered from a history, if the ledgers dismissed it now that they have taken so many instructions.
-func RehearseDismissal(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark, confirm Confirm, taken map[protocol.Group]uint64, log *slog.Logger) (*protocol.Recovery, error) {
+func RehearseDismissal(ctx context.Context, net *protocol.Network, history string, signed []protocol.Mark, confirm Confirm, taken map[protocol.Group]uint64, log *slog.Logger, results ...Results) (*protocol.Recovery, error) {
 	q := Request{Network: net, History: history, Signed: signed, Confirm: confirm, rehearsal: true}
+	for _, own := range results {
+		q.Results = own
+	}
 	for id := range protocol.NodeID(protocol.Authorities) {
 		q.Seats = append(q.Seats, protocol.ReplaceNode{Node: id, Info: net.Node(id)})
 	}
@@ -35,7 +38,7 @@ func RehearseDismissal(ctx context.Context, net *protocol.Network, history strin
 // Rehearse restores the history that the plan keeps, in a temporary folder. Where there are salvaged blocks, it runs those in the place of the audit records.
 func (p *Plan) Rehearse(ctx context.Context, net *protocol.Network, history string, log *slog.Logger) error {
 	r := p.Recovery()
-	return source{net: net, dir: history, group: r.Group}.rehearse(ctx, r.Kept.Height, log, func(stateMachine) error { return nil })
+	return source{net: net, dir: history, group: r.Group, from: r.ClosingStates()}.rehearse(ctx, r.Kept.Height, log, func(stateMachine) error { return nil })
 }
 
 // rehearse gives then a ledger once it is restored.

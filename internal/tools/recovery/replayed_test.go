@@ -42,7 +42,7 @@ func (s scene) recoverCash(signed ...protocol.Mark) successor {
 		effective, blobs := loaded.Effective()
 		s.AuditLogs[name].Record(height, epoch, effective, blobs)
 	}
-	_, err = source{net: s.Net, dir: s.dir}.read(s.t.Context(), name, math.MaxUint64, func(_ *auditlog.Reader, b *auditlog.Block) error {
+	_, err = source{net: s.Net, dir: s.dir}.read(s.t.Context(), name, reading{upTo: math.MaxUint64}, func(_ *auditlog.Reader, b *auditlog.Block) error {
 		if b != nil {
 			entries, _ := b.Raw()
 			apply(b.Height, b.Epoch, entries...)

@@ -18,8 +18,17 @@ import (
 )
 
 // Restore fills the empty folders of a node to which a recovery has given its seat. It runs the history again, and checks it against the
-// hash that was approved, so it believes neither the export nor the plan. Last of all, it lets the node take part in founding the new log.
+// hash that was approved, and any closing state against its approved digest, so it believes neither the export nor the plan. Last of all, it lets the node take part in founding the new log.
 func Restore(ctx context.Context, node Processes, history string, plan *Plan, log *slog.Logger) error {
+	return restore(ctx, node, history, plan, log, false)
+}
+
+// RestoreWithArchive also gives a node that begins at closing states the days before those, which its peers then fetch from it.
+func RestoreWithArchive(ctx context.Context, node Processes, history string, plan *Plan, log *slog.Logger) error {
+	return restore(ctx, node, history, plan, log, true)
+}
+
+func restore(ctx context.Context, node Processes, history string, plan *Plan, log *slog.Logger, withArchive bool) error {
 	own := node[0]
 	net, g := own.Network, own.ID.Group()
 	epoch := net.Roster().Recovered(g)
@@ -35,7 +44,7 @@ func Restore(ctx context.Context, node Processes, history string, plan *Plan, lo
 			return err
 		}
 	}
-	from := source{net: net, dir: history, group: g}
+	from := source{net: net, dir: history, group: g, from: r.ClosingStates()}
 	if kept, hash, err := from.upTo(ctx, r.Kept.Height, nil); err != nil || kept != r.Kept || hash != r.History {
 		return cmp.Or(err, fmt.Errorf("%s is not the history that was approved", history))
 	}
@@ -48,7 +57,10 @@ func Restore(ctx context.Context, node Processes, history string, plan *Plan, lo
 			if err := m.feed(ctx, nil, blobs); err != nil {
 				return err
 			}
-			return m.restore(ctx, from, r.Kept.Height, last)
+			if err := m.restore(ctx, from, r.Kept.Height, last); err != nil || !withArchive {
+				return err
+			}
+			return m.fillArchive(ctx, from)
 		})
 	}); err != nil {
 		return fmt.Errorf("%w. Empty the data folders before you try again", err)
@@ -119,11 +131,18 @@ func (p *Plan) blocks(net *protocol.Network, epoch uint32) (blocks []consensus.B
 // syncBytes is how much of an audit log has its blobs stored in one go.
 const syncBytes = 16 << 20
 
-func (m stateMachine) restore(ctx context.Context, from source, height uint64, last []consensus.Block) error {
+func (m *stateMachine) restore(ctx context.Context, from source, height uint64, last []consensus.Block) error {
+	after, err := m.adopt(ctx, from)
+	if err != nil {
+		return err
+	}
+	if m.Applied() > height {
+		return errors.New("the closing state is from after the end of the history")
+	}
 	var blocks []*auditlog.Block
 	var blobs [][]byte
 	size := 0
-	end, err := from.read(ctx, m.name, height, func(_ *auditlog.Reader, b *auditlog.Block) error {
+	end, err := from.read(ctx, m.name, reading{after: after, upTo: height}, func(_ *auditlog.Reader, b *auditlog.Block) error {
 		if b != nil {
 			_, more := b.Raw()
 			blocks = append(blocks, b)
@@ -161,7 +180,7 @@ func (m stateMachine) restore(ctx context.Context, from source, height uint64, l
 	return nil
 }
 
-func (m stateMachine) feed(ctx context.Context, blocks []*auditlog.Block, blobs [][]byte) error {
+func (m *stateMachine) feed(ctx context.Context, blocks []*auditlog.Block, blobs [][]byte) error {
 	if _, err := m.node.Fetcher.Blobs.Put(blobs...); err != nil {
 		return err
 	}

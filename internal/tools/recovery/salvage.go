@@ -16,6 +16,7 @@ import (
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/daily"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
 	"korvane.example/korvane/internal/storage/vfs"
@@ -104,6 +105,7 @@ func (all Processes) inShadow(work func(Processes) error) error {
 }
 
 // Salvage adds to a folder a group's part of an export: as much as the disks of some stopped nodes have between them. It only reads those.
+// To a daily export it adds only what follows the parts that are there.
 func Salvage(ctx context.Context, from Processes, dir string, log *slog.Logger) ([]audit.Salvaged, error) {
 	found, err := salvage(ctx, from, dir, log, false)
 	if errors.Is(err, index.ErrDamaged) {
@@ -123,17 +125,50 @@ func (all Processes) dropIndexes() (err error) {
 	return err
 }
 
+// exportedEnds returns where a group's audit logs end in a daily export. It returns nil for any other folder.
+func exportedEnds(net *protocol.Network, dir string, g protocol.Group) (map[auditlog.Name]auditlog.Head, error) {
+	folder, _ := daily.List(dir) // If it is there and cannot be read, it cannot be written either.
+	if !folder.Daily() {
+		return nil, nil
+	}
+	ends := map[auditlog.Name]auditlog.Head{}
+	for _, name := range auditlog.Names(net, g) {
+		log := folder.Log(name)
+		if len(log.Parts) == 0 {
+			continue
+		}
+		last, err := log.Last(net.WithoutHandovers())
+		if err == nil && last.Salvage != nil {
+			ends[name] = last.Head()
+		} else if err == nil {
+			ends[name], err = log.End(net.WithoutHandovers())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name.File(), err)
+		}
+	}
+	return ends, nil
+}
+
 func salvage(ctx context.Context, from Processes, dir string, log *slog.Logger, reindex bool) ([]audit.Salvaged, error) {
 	net, g := from[0].Network, from[0].ID.Group()
 	names := auditlog.Names(net, g)
 	found := make([]audit.Salvaged, len(names))
-	err := from.inShadow(func(from Processes) error {
+	after, err := exportedEnds(net, dir, g)
+	if err != nil {
+		return nil, err
+	}
+	err = from.inShadow(func(from Processes) error {
 		if reindex {
 			if err := from.dropIndexes(); err != nil {
 				return err
 			}
 		}
-		return disk.AddFiles(dir, append(auditlog.Files(net, g, nil), blocksFile(g), auditlog.HeadsFile(g)), func(staging string) error {
+		files := []string{blocksFile(g), auditlog.HeadsFile(g)}
+		if after == nil { // Otherwise a part may take the place of an empty one.
+			files = append(auditlog.Files(net, g, nil), files...)
+		}
+		return disk.AddFiles(dir, files, func(staging string) error {
 			return replica.Offline(ctx, log, func(ctx context.Context, w *replica.Workshop) error {
 				open := func(c *config.Node) (*replica.Node, error) {
 					if c.Worker == 0 {
@@ -142,7 +177,7 @@ func salvage(ctx context.Context, from Processes, dir string, log *slog.Logger, 
 					return w.OpenBehind(c)
 				}
 				err := from.run(ctx, open, func(m stateMachine) (err error) {
-					found[slices.Index(names, m.name)], err = m.salvage(ctx, w, staging)
+					found[slices.Index(names, m.name)], err = m.salvage(ctx, w, staging, after[m.name])
 					return err
 				})
 				if err != nil {
@@ -161,7 +196,7 @@ func salvage(ctx context.Context, from Processes, dir string, log *slog.Logger, 
 	return found, nil
 }
 
-func (m stateMachine) salvage(ctx context.Context, w *replica.Workshop, dir string) (found audit.Salvaged, err error) {
+func (m *stateMachine) salvage(ctx context.Context, w *replica.Workshop, dir string, after auditlog.Head) (found audit.Salvaged, err error) {
 	// What the council did after a block that a shard could not apply may rest on that block's trades.
 	reach := uint64(math.MaxUint64)
 	for _, shard := range m.shards {
@@ -182,13 +217,19 @@ func (m stateMachine) salvage(ctx context.Context, w *replica.Workshop, dir stri
 			s.Signed = kept
 		}
 	}
-	file, err := os.OpenFile(filepath.Join(dir, m.name.File()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if after.AuditRecords > end.AuditRecords {
+		return found, fmt.Errorf("the export goes on to audit record %d, and these disks end with %d: plan from the export as it is, or name other disks", after.AuditRecords, end.AuditRecords)
+	}
+	if own, _ := history.HeadAt(after.AuditRecords); after.AuditRecords > 0 && own != after {
+		return found, errors.New("these disks have another history than the export: name others")
+	}
+	file, err := os.OpenFile(filepath.Join(dir, daily.PartName(m.name, after.AuditRecords)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return found, err
 	}
 	out := bufio.NewWriterSize(file, 1<<20)
-	_, _ = out.Write(s.Header(net, g, end)) // Flush has the error.
-	err = history.Copy(out, end.AuditRecords, func(hash protocol.Hash) ([]byte, error) { return w.Blob(ctx, hash) })
+	_, _ = out.Write(append(auditlog.PartHeader(after), s.Header(net, g, end)...)) // Flush has the error.
+	err = history.CopyAfter(out, after.AuditRecords, end.AuditRecords, func(hash protocol.Hash) ([]byte, error) { return w.Blob(ctx, hash) })
 	found = audit.Salvaged{File: m.name.File(), Height: s.Height, AuditRecords: end.AuditRecords, Signed: s.Signed.Record}
 	return found, errors.Join(err, out.Flush(), file.Close())
 }
