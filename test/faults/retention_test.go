@@ -45,6 +45,11 @@ func tellQuietly(t *testing.T, g protocol.Genesis, workers int, past time.Durati
 
 // tellQuietlyWith is tellQuietly for any program that goes by shifted clocks.
 func tellQuietlyWith(t *testing.T, g protocol.Genesis, o localnet.Options, past time.Duration, plot func(*story)) {
+	tellFrom(t, g, o, past, 0, plot)
+}
+
+// tellFrom begins that story with every clock so far behind, so that days can pass and end at the real time.
+func tellFrom(t testing.TB, g protocol.Genesis, o localnet.Options, past, behind time.Duration, plot func(*story)) {
 	harness.AwaitRoom(t)
 	g.Securities = []string{"GILT"}
 	clocks := clockshift.Clocks(t.TempDir())
@@ -57,13 +62,19 @@ func tellQuietlyWith(t *testing.T, g protocol.Genesis, o localnet.Options, past 
 		t.Fatal(err)
 	}
 	defer local.Close()
-	// No cut-off comes by itself, for the next is always half a cycle away.
-	if err := local.Start(t.Context(), time.Now().Add(-time.Duration(g.CycleMS)*time.Millisecond/2-past)); err != nil {
+	origin := time.Now().Add(-time.Duration(g.CycleMS)*time.Millisecond/2 - past) // No cut-off comes by itself, for the next is always half a cycle away.
+	if behind > 0 {
+		origin = time.Now().Add(-behind - past)
+		if err := clocks.Set(-behind, 0, everyone...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := local.Start(t.Context(), origin); err != nil {
 		t.Fatal(err)
 	}
 	s := &story{
 		Stage: &replay.Stage{Local: local, Network: local.Network()}, t: t, ctx: t.Context(), clocks: clocks,
-		w: workload.New(workload.Spec{Members: []string{outsider(1)}, Securities: g.Securities}), client: client.New(local.Network()),
+		w: workload.New(workload.Spec{Members: []string{outsider(1)}, Securities: g.Securities}), client: client.New(local.Network(), client.ClockOffset(-behind)),
 	}
 	for i := range padders {
 		s.padders = append(s.padders, outsider(traders+i))

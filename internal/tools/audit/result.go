@@ -71,7 +71,7 @@ func (k *keptLog) digest() protocol.Hash { return k.checked[len(k.checked)-1] }
 
 // resultTitle names the shape of the books. A release that keeps others cannot go on from these.
 func resultTitle() []byte {
-	return fmt.Appendf(nil, "korvane audit result 1 %x\n", shapeOf(new(result), new(shardAudit), new(councilAudit), new(ledgerAudit)))
+	return fmt.Appendf(nil, "korvane audit result 1 %x\n", shapeOf(new(result), new(shardAudit), new(councilAudit), new(ledgerAudit), new(protocol.Terms)))
 }
 
 // UseResults has the audit go on from the latest result in a folder, if that has one, and leave its own there if it passes.

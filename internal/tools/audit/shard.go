@@ -120,7 +120,7 @@ func (s *shardAudit) nextRef() intake.Ref {
 }
 
 func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.Answer) error {
-	net, buffer := s.Network(), make([]byte, 0, 256)
+	net, buffer, encoded := s.Network(), make([]byte, 0, 256), make([]byte, 0, 128)
 	for i, answer := range answers {
 		kind := obligations[i].RowKind()
 		matched, hasTerms := kind == protocol.SideRow, kind.HasTerms()
@@ -139,7 +139,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			continue
 		case known && !o.Cancel && answer.Cycle != ref.Cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, and again for cycle %d", describe(o), ref.Cycle, answer.Cycle)
-		case known && hasTerms && saved.terms != hashOfTerms(o.Terms):
+		case known && hasTerms && saved.terms != hashOfTerms(&o.Terms, encoded):
 			return fmt.Errorf("%s is acknowledged with other terms than were saved", describe(o))
 		case known:
 		case answer.Cycle != s.cycle:
@@ -168,7 +168,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			ref = s.nextRef()
 			value := append(wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index), o.Shape)
 			value = wire.AppendUint(wire.AppendBool(value, t.timing.MayHold), t.timing.SettlementDate)
-			s.records.Put(key, wire.AppendUint(value, hashOfTerms(o.Terms)))
+			s.records.Put(key, wire.AppendUint(value, hashOfTerms(&o.Terms, encoded)))
 			trades, whole := obligationsOf(s.open.trades, t, &o.Terms)
 			if !whole {
 				return fmt.Errorf("%s is acknowledged, and its parts do not add up to its terms", describe(o))

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"hash/maphash"
+	"reflect"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
@@ -129,10 +131,14 @@ type savedTrade struct {
 	terms          uint64 // by hashOfTerms
 }
 
-// termsSeed can differ from run to run, since no record outlives its audit.
-var termsSeed = maphash.MakeSeed()
+// termsCodec covers every term, even one that is added later.
+var termsCodec = newCoder(nil).of(reflect.TypeFor[protocol.Terms]())
 
-func hashOfTerms(terms protocol.Terms) uint64 { return maphash.Comparable(termsSeed, terms) }
+// hashOfTerms is the same in every process, since a result keeps it.
+func hashOfTerms(terms *protocol.Terms, scratch []byte) uint64 {
+	sum := sha256.Sum256(termsCodec.append(scratch[:0], reflect.ValueOf(terms).Elem()))
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 func readSavedTrade(r *wire.Reader) savedTrade {
 	return savedTrade{
