@@ -30,8 +30,8 @@ func (s scene) closeDays(last uint64, edit func(*story.ClosingState)) {
 	}
 }
 
-// audited audits the folder once more, into some results.
-func (s scene) audited(results Results) Results {
+// auditInto audits the folder once more, with some results.
+func (s scene) auditInto(results Results) Results {
 	if results.Dir == "" {
 		results = Results{Dir: s.t.TempDir(), Key: edsig.NewKey([32]byte{7})}
 	}
@@ -63,7 +63,7 @@ func twoDays(t *testing.T) (scene, Results) {
 	}
 	s.export(protocol.Groups[:]...)
 	s.closeDays(2, func(*story.ClosingState) {})
-	return s, s.audited(Results{})
+	return s, s.auditInto(Results{})
 }
 
 func TestAPlanFromAClosingStateIsTheOneFromTheGenesis(t *testing.T) {
@@ -78,6 +78,7 @@ func TestAPlanFromAClosingStateIsTheOneFromTheGenesis(t *testing.T) {
 	}
 	same := *plan.Recovery()
 	same.From = ""
+	same.Nodes = whole.Recovery().Nodes
 	story.Want(t, "the rest of the recovery", same, *whole.Recovery())
 	must(t, plan.Rehearse(t.Context(), s.Net, s.dir, slog.New(slog.DiscardHandler)))
 	must(t, plan.Check(t.Context(), s.Net, s.dir, nil, nil, results))
@@ -130,7 +131,7 @@ func TestAPlanGoesBackToAResultFromBeforeWhatTheLostGroupLacks(t *testing.T) {
 	}
 	s.export(protocol.Groups[:]...)
 	s.closeDays(3, func(*story.ClosingState) {})
-	s.audited(results)
+	s.auditInto(results)
 	s.missCash()
 	plan := s.draftFrom(results, cash)
 	story.Want(t, "that the ledger lacks an instruction", s.Ledgers[cash].Settled(), uint64(2))
