@@ -104,7 +104,7 @@ func (a *aging) business() {
 		}
 	})
 	forward := a.trade(name+"-forward", date, 100)
-	forward.SettlementDate = a.Network.Day(uint64(a.days*a.cyclesADay)).AddDays(5)
+	forward.SettlementDate = a.Network.Day(uint64(a.days * a.cyclesADay)).AddDays(5)
 	a.must(a.as(forward.Buyer).SignObligation(&forward))
 	a.must(a.as(forward.Seller).SignObligation(&forward))
 	for _, o := range []protocol.Obligation{a.trade(name, date, 10), forward} {
