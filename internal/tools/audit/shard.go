@@ -120,7 +120,8 @@ func (s *shardAudit) nextRef() intake.Ref {
 }
 
 func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.Answer) error {
-	net, buffer, encoded := s.Network(), make([]byte, 0, 256), make([]byte, 0, 128)
+	net, buffer := s.Network(), make([]byte, 0, 256)
+	encoded := make([]byte, 0, 128)
 	for i, answer := range answers {
 		kind := obligations[i].RowKind()
 		matched, hasTerms := kind == protocol.SideRow, kind.HasTerms()
