@@ -67,7 +67,8 @@ func (c *Client) proveRanges(sent *cargo, response *pb.SubmitResponse, attestati
 	network := c.Network()
 	ranges := make([]provedRange, len(attestations))
 	for i, a := range attestations {
-		r, rows, answers := &ranges[i], covered[i].rows, covered[i].answers
+		r := &ranges[i]
+		rows, answers := covered[i].rows, covered[i].answers
 		if len(rows) == 0 {
 			return nil, protocol.ErrBadPath
 		}

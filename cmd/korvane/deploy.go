@@ -110,7 +110,7 @@ those, so nothing can be signed before then, and nothing of a rehearsal counts l
 	flags.Int64Var(&g.SideTotal, "side-total", g.SideTotal, "how many unmatched sides all members can have")
 	flags.Int64Var(&g.BookTotal, "book-total", 0, "how many obligations a cycle tries before an excess takes turns (default 13000000)")
 	flags.StringToInt64Var(&g.Weights, "weights", nil, "members' parts of what stays open, by their size, as in `M1=500,M2=40`; the others have 1")
-	flags.IntVar(&g.Shards, "shards", g.Shards, "number of intake shards, which can never be changed")
+	flags.IntVar(&g.Shards, "shards", 0, "number of intake shards, which can never be changed (default as many as --obligation-total needs)")
 	flags.StringVar(&out, "out", deploy.GenesisFile, "`file` to write")
 	flags.BoolVar(&asJSON, "json", false, "print the hash as JSON")
 	annotate(cmd, aboveZero, "face-value")
@@ -133,6 +133,9 @@ those, so nothing can be signed before then, and nothing of a rehearsal counts l
 		g.Origin = start.UnixMilli()
 		g.CycleMS = cycle.Milliseconds()
 		g.DeadlineMS = deadline.Milliseconds()
+		if !flags.Changed("shards") {
+			g.Shards = deploy.ShardsFor(g.ObligationTotal, cycle)
+		}
 		network, err := deploy.Assemble(g, parties)
 		if err != nil {
 			return err

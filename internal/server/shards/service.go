@@ -296,7 +296,8 @@ func (p parcel) answer(response *pb.SubmitResponse, request *pb.SubmitRequest) {
 	var refusal *pb.Refusal // Answers with the same reason share it, as half of all sides do.
 	var refused protocol.Answer
 	for number, i := range stated {
-		row, index, next := p.rows[i], p.first+i, len(p.rows)
+		row, index := p.rows[i], p.first+i
+		next := len(p.rows)
 		if number+1 < len(stated) {
 			next = stated[number+1]
 		}
