@@ -37,11 +37,11 @@ func (h *Handle) SubmitBundle(ctx context.Context, b protocol.Bundle, trades []p
 	}
 	identity := func(row int) *protocol.Identity { return &trades[row].Identity }
 	err := h.client.byShard(ctx, sendable, identity, func(ctx context.Context, shard int, part []int) error {
-		p := poll[Answer]{
+		p := poll[rowAnswer]{
 			client: h.client, group: protocol.Council, shard: &shard, pace: &h.client.submitPace, rows: len(part), need: 1, write: true,
-			same:      func(a, b Answer) bool { return a.Answer == b.Answer },
+			same:      rowAnswer.same,
 			busyUntil: h.outbox.busy,
-			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
+			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[rowAnswer], error) {
 				kept := pick(part, rows)
 				c := cargo{shard: shard, rows: spelling.Pick(kept), bundle: api.FromBundle(b.Keep(leaves, kept)), leaves: pick(leaves, kept)}
 				ballots, err := h.submitSigned(ctx, n, &c, new(try))
@@ -51,10 +51,11 @@ func (h *Handle) SubmitBundle(ctx context.Context, b protocol.Bundle, trades []p
 		}
 		got, err := p.run(ctx)
 		for i, row := range part {
-			answers[row] = got[i]
+			got[i].write(&answers[row])
 		}
 		return err
 	})
+	h.client.buildProofs(answers)
 	h.sawBatches(ctx, answers)
 	return answers, AfterSending(protocol.Council, err)
 }

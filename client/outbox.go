@@ -247,12 +247,12 @@ type berth struct {
 }
 
 // deliver needs the outbox's lock.
-func (b berth) deliver(answer *Answer) {
+func (b berth) deliver(answer rowAnswer) {
 	s := b.submission
-	if s.ended || !answer.Answered || s.answers[b.row].Answered {
+	if s.ended || answer.run == nil || s.answers[b.row].Answered {
 		return
 	}
-	s.answers[b.row] = *answer
+	answer.write(&s.answers[b.row])
 	s.unanswered--
 	s.outbox.unanswered--
 	if s.unanswered == 0 {
@@ -276,11 +276,11 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 		}
 	}
 	var tries atomic.Int32
-	p := poll[Answer]{
+	p := poll[rowAnswer]{
 		client: h.client, group: protocol.Council, shard: &l.shard, pace: &h.client.submitPace, rows: f.rows, need: 1, write: true, gathers: f.gathers, spreads: f.spreads,
-		same:      func(a, b Answer) bool { return a.Answer == b.Answer },
+		same:      rowAnswer.same,
 		busyUntil: o.busy,
-		ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
+		ask: func(ctx context.Context, n *node, rows []int) ([]ballot[rowAnswer], error) {
 			// As many as may be faulty may be slow. Beyond that the whole group is, and the rows must wait somewhere.
 			t := try{onlyIfPrompt: int(tries.Add(1)) <= protocol.Council.Faults()}
 			ballots, err := h.submitTo(ctx, n, &cargo{shard: l.shard, rows: spelling.Pick(rows)}, &t)
@@ -288,11 +288,11 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 			o.adapt(l, len(rows), &t, err)
 			return ballots, err
 		},
-		settled: func(rows []int, answers []Answer) {
+		settled: func(rows []int, answers []rowAnswer) {
 			o.mu.Lock()
 			defer o.mu.Unlock()
 			for _, row := range rows {
-				berths[row].deliver(&answers[row])
+				berths[row].deliver(answers[row])
 			}
 			h.leaveWindow(l, f)
 		},
@@ -302,7 +302,7 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for row, b := range berths {
-		b.deliver(&answers[row])
+		b.deliver(answers[row])
 	}
 	for _, b := range berths {
 		if s := b.submission; !s.ended && !s.answers[b.row].Answered {

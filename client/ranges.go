@@ -21,14 +21,14 @@ func (a Answer) BuildProof() *protocol.Proof {
 	return a.among.prove(a.index)
 }
 
-// attachProof gives an answer that stands at this index of a range its proof, or the means to build that.
-func (c *Client) attachProof(a *Answer, r *provedRange, index uint32) {
-	if !c.proofsOnDemand {
-		a.Proof = r.prove(index)
-		return
+// buildProofs gives each answer that a range proves its own proof, unless those are on demand.
+func (c *Client) buildProofs(answers []Answer) {
+	for i := 0; i < len(answers) && !c.proofsOnDemand; i++ {
+		a := &answers[i]
+		a.Proof = a.BuildProof()
+		a.among = nil
+		a.index = 0
 	}
-	a.among = r
-	a.index = index
 }
 
 // attestationOf returns the one which proves the answer, or nil.

@@ -95,7 +95,7 @@ func TestAFalseRangeIsNotBelieved(t *testing.T) {
 func TestARepeatedAnswerIsProvedForEachOfItsRows(t *testing.T) {
 	w := newWorld(t)
 	sent := cargo{rows: spell([]protocol.Obligation{w.obligation("a"), w.obligation("b"), w.obligation("c")})}
-	submit := func(spoil func(*pb.SubmitResponse)) ([]ballot[Answer], error) {
+	submit := func(spoil func(*pb.SubmitResponse)) ([]ballot[rowAnswer], error) {
 		w.fakes[0].submit = func(r *pb.SubmitRequest) *pb.SubmitResponse {
 			response := w.fakes[0].answerInRange(r, firstAnswers)
 			response.Answers = response.Answers[:2]
@@ -110,7 +110,7 @@ func TestARepeatedAnswerIsProvedForEachOfItsRows(t *testing.T) {
 		ballots, err := submit(func(*pb.SubmitResponse) {})
 		w.must(err)
 		for row := range sent.rows.Len() {
-			w.must(w.Network().VerifyAnswer(sent.salted(row), protocol.Answer{Cycle: 3}, ballots[row].value.BuildProof()))
+			w.must(w.Network().VerifyAnswer(sent.salted(row), protocol.Answer{Cycle: 3}, answerOf(ballots[row]).BuildProof()))
 		}
 	}
 	for name, spoil := range map[string]func(*pb.SubmitResponse){
@@ -193,7 +193,7 @@ func FuzzOnlyProvedAnswersAreBelieved(f *testing.F) {
 			w.must(err)
 		}
 		for i, b := range ballots {
-			a := b.value
+			a := answerOf(b)
 			if proof := a.BuildProof(); proof != nil {
 				w.must(w.Network().VerifyAnswer(sent.salted(i), a.Answer, proof))
 				if a.Answer != (protocol.Answer{Cycle: 3}) {
@@ -204,4 +204,12 @@ func FuzzOnlyProvedAnswersAreBelieved(f *testing.F) {
 			}
 		}
 	})
+}
+
+// answerOf returns what a ballot says, which is nothing if it counts for nothing.
+func answerOf(b ballot[rowAnswer]) (a Answer) {
+	if b.need > 0 {
+		b.value.write(&a)
+	}
+	return a
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -76,6 +77,10 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 		}
 	}
 	err := h.send(ctx, s, byShard)
+	if err == nil { // Every flight has taken its copy of the rows.
+		spellings.Put(s.rows)
+	}
+	h.client.buildProofs(s.answers)
 	h.sawBatches(ctx, s.answers)
 	for i := range s.answers {
 		if a := &s.answers[i]; a.Reason == protocol.NotSaved && !obligations[i].OneSided() {
@@ -85,8 +90,11 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 	return s.answers, err
 }
 
+var spellings = sync.Pool{New: func() any { return new(protocol.Spelling) }}
+
 func spell(obligations []protocol.Obligation) *protocol.Spelling {
-	s := new(protocol.Spelling)
+	s := spellings.Get().(*protocol.Spelling)
+	s.Reset()
 	if len(obligations) > 0 {
 		s.Add(&obligations[0])
 		s.Grow(len(obligations), len(obligations)*min(s.Size(0)+8, 4*protocol.UsualSpelling))
@@ -108,7 +116,7 @@ type try struct {
 }
 
 // submitTo makes one call.
-func (h *Handle) submitTo(ctx context.Context, n *node, c *cargo, t *try) ([]ballot[Answer], error) {
+func (h *Handle) submitTo(ctx context.Context, n *node, c *cargo, t *try) ([]ballot[rowAnswer], error) {
 	if err := h.bundle(c); err != nil {
 		return nil, err
 	}
@@ -116,7 +124,7 @@ func (h *Handle) submitTo(ctx context.Context, n *node, c *cargo, t *try) ([]bal
 }
 
 // submitSigned is submitTo for rows that have all the signatures that they will get.
-func (h *Handle) submitSigned(ctx context.Context, n *node, c *cargo, t *try) ([]ballot[Answer], error) {
+func (h *Handle) submitSigned(ctx context.Context, n *node, c *cargo, t *try) ([]ballot[rowAnswer], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
@@ -149,24 +157,53 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, c *cargo, t *try) ([
 			return nil, falsify(err)
 		}
 	}
-	ballots, row := make([]ballot[Answer], c.rows.Len()), 0
-	for _, m := range response.Answers {
-		stated := &ballots[row]
-		if err := h.client.checkAnswer(stated, c, row, m, attestations, ranges); err != nil {
+	ballots, row := make([]ballot[rowAnswer], c.rows.Len()), 0
+	runs := make([]answerRun, len(response.Answers))
+	for i, m := range response.Answers {
+		run := &runs[i]
+		stated, err := h.client.checkAnswer(&run.first, c, row, m, attestations, ranges)
+		if err != nil {
 			return nil, falsify(err)
 		}
-		proved := attestationOf(&stated.value) != nil
-		for i := range m.Repeats {
-			row++
-			ballots[row] = *stated
-			if proved {
-				ballots[row].value.Salt = *c.salt(row)
-				h.client.attachProof(&ballots[row].value, &ranges[*m.Attestation], m.Index+1+i)
-			}
+		if c.leaves != nil && attestationOf(&run.first) != nil {
+			run.leaves = c.leaves[row:]
 		}
-		row++
+		for place := range 1 + int(m.Repeats) {
+			stated.value = rowAnswer{run: run, place: place}
+			ballots[row] = stated
+			row++
+		}
 	}
 	return ballots, nil
+}
+
+// An answerRun is one authority's answer to some rows that follow each other, and to most calls that is all of them.
+type answerRun struct {
+	first Answer
+	// leaves, unless it is nil, has those of the bundle from the first row on.
+	leaves []protocol.Hash
+}
+
+// A rowAnswer is a row's place in a run. A poll copies it several times, so it is small. The zero value is no answer.
+type rowAnswer struct {
+	run   *answerRun
+	place int
+}
+
+func (r rowAnswer) same(other rowAnswer) bool {
+	return r.run == other.run || r.run.first.Answer == other.run.first.Answer
+}
+
+// write makes a the row's answer. If a range proves that, its proof is not built yet.
+func (r rowAnswer) write(a *Answer) {
+	if r.run == nil {
+		return
+	}
+	*a = r.run.first
+	a.index += uint32(r.place)
+	if r.run.leaves != nil {
+		a.Salt = protocol.SaltOf(r.run.leaves[r.place])
+	}
 }
 
 // answersAll reports whether a response has an answer for each of so many rows. Only one that a range proves may repeat.
@@ -196,30 +233,27 @@ func answerIn(m *pb.Answer) protocol.Answer {
 	return a
 }
 
-// checkAnswer verifies the answer to one row, and fills in its empty ballot. If the response's ranges have been proved, the answer has been.
-func (c *Client) checkAnswer(b *ballot[Answer], sent *cargo, row int, m *pb.Answer, attestations []protocol.Attestation, ranges []provedRange) error {
+// checkAnswer verifies the answer to one row and fills it in. It returns the ballot, without a value. If the response's ranges have been proved, the answer has been.
+func (c *Client) checkAnswer(a *Answer, sent *cargo, row int, m *pb.Answer, attestations []protocol.Attestation, ranges []provedRange) (b ballot[rowAnswer], _ error) {
 	stated := answerIn(m)
 	if passing(stated.Reason) {
 		b.putOff = stated.Reason
-		return nil
+		return b, nil
 	}
-	a := &b.value
 	a.Reason = stated.Reason
 	a.Answered = true
 	switch {
 	case m.Attestation == nil && a.Refused():
 		// An honest authority proves the refusals that a shard gives, so a ballot without the proof cannot be the winner.
-		*b = ballot[Answer]{value: *a, need: believed(protocol.Council), dated: a.Reason.Dated(), partial: dependsOnLog(a.Reason)}
-		return nil
+		return ballot[rowAnswer]{need: believed(protocol.Council), dated: a.Reason.Dated(), partial: dependsOnLog(a.Reason)}, nil
 	case m.Attestation == nil || uint64(*m.Attestation) >= uint64(len(attestations)):
-		return errors.New("an answer lacks its proof")
+		return b, errors.New("an answer lacks its proof")
 	}
 	path, err := api.ToPath(m.Path)
 	if err != nil {
-		return err
+		return b, err
 	}
 	a.Answer = stated
-	a.Salt = *sent.salt(row)
 	// An answer is news, so no retired key may count. It may have been signed just before a handover.
 	named := attestations[*m.Attestation].Epoch
 	var epoch uint32
@@ -232,13 +266,13 @@ func (c *Client) checkAnswer(b *ballot[Answer], sent *cargo, row int, m *pb.Answ
 	} else {
 		r := &ranges[*m.Attestation]
 		epoch = r.attestation.Epoch
-		c.attachProof(a, r, m.Index)
+		a.among = r
+		a.index = m.Index
 		err = r.verdict
 	}
 	switch {
 	case err == protocol.ErrBadShare && named < epoch:
-		*b = ballot[Answer]{}
-		return nil
+		return b, nil
 	case stated.Reason.Kept():
 		b.need = 1
 		b.fleeting = true
@@ -250,7 +284,7 @@ func (c *Client) checkAnswer(b *ballot[Answer], sent *cargo, row int, m *pb.Answ
 	default:
 		b.need = 1
 	}
-	return err
+	return b, err
 }
 
 // dependsOnLog reports whether only a shard can give a refusal, because the row is good in itself.

@@ -151,7 +151,9 @@ func (h TreeHead) VerifyRange(first int, leaves, path []Hash) (Subtree, error) {
 		return Subtree{}, ErrBadPath
 	}
 	s := Subtree{first: first}
-	level := leaves
+	// Each level has a spare place at either end, for its neighbours from the path.
+	spaced := append(append(make([]Hash, 1, len(leaves)+2), leaves...), Hash{})
+	level := spaced[1 : len(spaced)-1]
 	for size := h.Size; size > 1; size = (size + 1) / 2 {
 		end := first + len(level)
 		before, after := first%2, 0
@@ -161,10 +163,13 @@ func (h TreeHead) VerifyRange(first int, leaves, path []Hash) (Subtree, error) {
 		if len(path) < before+after {
 			return Subtree{}, ErrBadPath
 		}
-		level = slices.Concat(path[:before], level, path[before:before+after])
+		copy(spaced, path[:before])
+		copy(spaced[1+len(level):], path[before:before+after])
+		level = spaced[1-before : 1+len(level)+after]
 		path = path[before+after:]
 		s.levels = append(s.levels, level)
-		level = levelAbove(level)
+		spaced = make([]Hash, (len(level)+1)/2+2)
+		level = raise(spaced[1:], level)
 		first /= 2
 	}
 	if len(path) > 0 || level[0] != h.Root {
