@@ -131,7 +131,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/holds.go", "case c.heldBy != 0:", "case false:"},
 		},
 		"is tried before its settlement date": {
-			{"../../core/council/dates.go", "if s.due > d.day {", "if false {"},
+			{"../../core/council/dates.go", "if s.repo.FallsDue(s.due).After(d.cutoff) {", "if false {"},
 		},
 		"more dated obligations are admitted than the total has room for": {
 			{"../../core/council/dates.go", "d.totalHasRoom(venue, min(buyer, seller))", "d.totalHasRoom(venue, 0)"},
@@ -140,7 +140,20 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/lots/draw.go", "if int64(fallen+book.Carried()) > room.Total {", "if int64(fallen+book.Carried()) < 0 {"},
 		},
 		"is carried beyond its last day": {
-			{"../../core/council/due.go", "nextDay: d.nextDay}", "nextDay: d.dates.day}"},
+			{"../../core/council/commitment.go", "n.last < e.next.Day", "n.last+1 < e.next.Day"},
+		},
+		"is an open, and is left open until its close is due": {
+			{"../../core/council/commitment.go", "if n.repo.OverAt(e.next) {", "if false {"},
+		},
+		"is a close, and is not rejected with its open": {
+			{"../../core/council/repos.go", "if !d.dates.anyLeg && d.withdrawn == 0 {", "if true {"},
+		},
+		"is a close, and is due or ended before its open has settled": {
+			plant.WithoutAssertions("../../core/council"),
+			{"../../core/lots/repo.go", "Moment{Day: date, MS: r.from()}", "Moment{Day: date}"},
+		},
+		"is a close, and is tried during a suspension": {
+			{"../../core/council/due.go", "paused := d.pauseCloses()", "var paused []uint32"},
 		},
 		"the council's count of settled cycles is 1, and of commit certificates 0": {
 			plant.WithoutAssertions("../../core/council"),
@@ -171,7 +184,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithReprievesPasses|TestAHistoryWithABacklogThatShrinksSlowlyPasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithAllowancesPasses|TestAHistoryWithDrawsThatStayOpenPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithReposPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithReprievesPasses|TestAHistoryWithABacklogThatShrinksSlowlyPasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithAllowancesPasses|TestAHistoryWithDrawsThatStayOpenPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

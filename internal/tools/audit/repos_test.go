@@ -319,3 +319,31 @@ func TestAReposPlaceComesFreeOnceItsOpenIsRejected(t *testing.T) {
 	story.Want(t, "once one is rejected", []protocol.Reason{next("OAT"), next("OAT")}, []protocol.Reason{protocol.OK, protocol.ObligationLimit})
 	mustPassAudit(t, w.World)
 }
+
+// TestBugsThatAllNodesShareAreCaught plants bugs in this history, so it leaves every finding to the audit.
+func TestAHistoryWithReposPasses(t *testing.T) {
+	w := newRepoWorld(t)
+	w.Deposit("cyd", "CASH", 100)
+	w.Deposit("dee", "BUND", 10)
+	w.Deposit("dee", "CASH", 1)
+	held := w.closeIn(2)
+	held.SettlementDate = w.Today()
+	held.MayHold = true
+	w.Modify(w.DatedTrade(held, "ada", "bob", "OAT", 1, 1), protocol.BuyerParty, protocol.Conditions{Hold: true})
+	w.DatedTrade(w.closeOn(9), "ada", "bob", "OAT", 1, 1) // never opens
+	w.DatedTrade(w.closeIn(1), "ada", "bob", "GILT", 10, 100)
+	w.DatedTrade(w.closeIn(3), "cyd", "dee", "BUND", 10, 100)
+	w.Settle()
+	w.Settle()
+	w.Enact(protocol.Suspend{Member: "dee"})
+	w.Run()
+	w.Settle()
+	w.Enact(protocol.Reinstate{Member: "dee"})
+	w.Run()
+	w.Settle()
+	report := exportOf(t, w.World).audit()
+	if !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
+	story.Want(t, "settled, rejected and open", []uint64{report.Figures.Settled, report.Figures.Rejected, report.Figures.Open}, []uint64{4, 4, 0})
+}
