@@ -36,6 +36,7 @@ type Funding struct {
 
 	handle   *Handle
 	progress func(int)
+	next     uint64   // the cycle of Cutoff
 	batches  []uint64 // by shard
 	from     Cursor
 	// early has the later settlement dates that are due by Day, each with the last cycle whose obligations that is for.
@@ -127,7 +128,8 @@ func (h *Handle) readFunding(ctx context.Context, progress func(obligations int)
 		return nil, err
 	}
 	net := h.client.Network()
-	f := &Funding{After: held.Cycle, Cutoff: net.Cutoff(max(held.Cycle, net.Due(h.client.now())) + 1), handle: h, progress: progress, batches: batches}
+	next := max(held.Cycle, net.Due(h.client.now())) + 1
+	f := &Funding{After: held.Cycle, Cutoff: net.Cutoff(next), next: next, handle: h, progress: progress, batches: batches}
 	f.Day = protocol.DateOf(f.Cutoff)
 	sums, err := f.agreeOnSums(ctx)
 	if err != nil {

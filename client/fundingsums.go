@@ -51,7 +51,7 @@ func (f *Funding) agreeOnPage(ctx context.Context, point Point, skip uint32, cou
 			if err != nil {
 				return nil, err
 			}
-			m, err := n.funding.GetFunding(ctx, &pb.GetFundingRequest{Pass: authToken, Point: point.String(), Day: uint32(f.Day), Skip: skip})
+			m, err := n.funding.GetFunding(ctx, &pb.GetFundingRequest{Pass: authToken, Point: point.String(), Day: uint32(f.Day), NextCycle: f.next, Skip: skip})
 			switch {
 			case err != nil && connect.CodeOf(err) == connect.CodeUnimplemented:
 				return []ballot[*pb.GetFundingResponse]{{need: protocol.Council.Quorum()}}, nil // The rest are then too few to agree.

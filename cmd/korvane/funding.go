@@ -156,7 +156,11 @@ func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int, mandates
 			fmt.Fprintln(w, "There is nothing to fund, if every counterparty performs.")
 		}
 		for _, day := range later {
-			fmt.Fprintf(w, "\nBy %d, when %d more fall due:\n", day.Day, day.Obligations)
+			if day.Day == f.Day {
+				fmt.Fprintf(w, "\nLater on %d, when %d repos close:\n", day.Day, day.Obligations)
+			} else {
+				fmt.Fprintf(w, "\nBy %d, when %d more fall due:\n", day.Day, day.Obligations)
+			}
 			printNeedRows(w, day.Needs)
 		}
 		if unmatched > 0 {

@@ -31,7 +31,10 @@ type GetFundingRequest struct {
 	// The day of the next cut-off, as YYYYMMDD.
 	Day uint32 `protobuf:"varint,3,opt,name=day,proto3" json:"day,omitempty"`
 	// Leave out so many flows: 0, or what the page before gave as next_skip.
-	Skip          uint32 `protobuf:"varint,4,opt,name=skip,proto3" json:"skip,omitempty"`
+	Skip uint32 `protobuf:"varint,4,opt,name=skip,proto3" json:"skip,omitempty"`
+	// The cycle that the next cut-off closes. The close of a repo that falls due in a later one is under a later day, which may have
+	// the same date. With 0 each authority goes by its own open cycle, so that their answers may differ about a cut-off.
+	NextCycle     uint64 `protobuf:"varint,5,opt,name=next_cycle,json=nextCycle,proto3" json:"next_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +93,13 @@ func (x *GetFundingRequest) GetDay() uint32 {
 func (x *GetFundingRequest) GetSkip() uint32 {
 	if x != nil {
 		return x.Skip
+	}
+	return 0
+}
+
+func (x *GetFundingRequest) GetNextCycle() uint64 {
+	if x != nil {
+		return x.NextCycle
 	}
 	return 0
 }
@@ -436,12 +446,14 @@ var File_korvane_v1_funding_proto protoreflect.FileDescriptor
 const file_korvane_v1_funding_proto_rawDesc = "" +
 	"\n" +
 	"\x18korvane/v1/funding.proto\x12\n" +
-	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"u\n" +
+	"korvane.v1\x1a\x18korvane/v1/korvane.proto\"\x94\x01\n" +
 	"\x11GetFundingRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\tR\x05point\x12\x10\n" +
 	"\x03day\x18\x03 \x01(\rR\x03day\x12\x12\n" +
-	"\x04skip\x18\x04 \x01(\rR\x04skip\"\xfe\x01\n" +
+	"\x04skip\x18\x04 \x01(\rR\x04skip\x12\x1d\n" +
+	"\n" +
+	"next_cycle\x18\x05 \x01(\x04R\tnextCycle\"\xfe\x01\n" +
 	"\x12GetFundingResponse\x120\n" +
 	"\bcounting\x18\x01 \x01(\v2\x14.korvane.v1.CountingR\bcounting\x12*\n" +
 	"\x04days\x18\x02 \x03(\v2\x16.korvane.v1.FundingDayR\x04days\x12\x17\n" +

@@ -80,6 +80,9 @@ func (a Arrears) sums(wanted func(protocol.Member) bool, pause func() bool) (sum
 		}
 		e := a.carried.at(position)
 		u := Unsettled{Terms: terms, Venue: e.venue, FirstCycle: e.ref.Cycle, HeldBy: e.heldBy, Queued: e.queued}
+		if e.closes() && (*cycleRules)(a.Network).barOf(terms) == protocol.OK {
+			u.FirstCycle = a.Cycle // It outlasts a bar that has been lifted.
+		}
 		for _, member := range [...]protocol.Member{terms.Buyer, terms.Seller} {
 			if !wanted(member) {
 				continue

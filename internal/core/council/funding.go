@@ -1,6 +1,7 @@
 package council
 
 import (
+	"cmp"
 	"maps"
 	"math/big"
 	"slices"
@@ -317,6 +318,11 @@ type Need struct {
 
 // Needs adds up what has been counted, given the day of the next cut-off and a cycle that has been cut. It changes nothing.
 func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs {
+	return f.NeedsBy(0, today, closed, doubts)
+}
+
+// NeedsBy is Needs for one who names the cycle of the next cut-off. Authorities then agree on which closes come later, though they have yet to agree on a cut.
+func (f *Funding) NeedsBy(next uint64, today protocol.Date, closed uint64, doubts Doubts) Needs {
 	for key := range f.groups {
 		closed = max(closed, max(key.first, 1)-1) // A shard may be ahead of whoever told of the cuts.
 	}
@@ -329,7 +335,7 @@ func (f *Funding) Needs(today protocol.Date, closed uint64, doubts Doubts) Needs
 		day, laterToday := min(key.date, protocol.DateOf(f.net.FallsDue(tried))), false
 		if key.closeMS != 0 {
 			day = max(today, protocol.DateOf(f.net.FallsDue(tried)))
-			laterToday = tried > closed+1
+			laterToday = tried > max(closed, cmp.Or(next, closed+1))
 		}
 		if day > today && tried > closed || laterToday {
 			if days[day] == nil {

@@ -106,7 +106,7 @@ func (s *fundingService) GetFunding(ctx context.Context, request *pb.GetFundingR
 	}
 	var response *pb.GetFundingResponse
 	describe := func() {
-		response = fundingPage(net, c.sums.Needs(protocol.Date(request.Day), closed, doubts), int(request.Skip))
+		response = fundingPage(net, c.sums.NeedsBy(request.NextCycle, protocol.Date(request.Day), closed, doubts), int(request.Skip))
 	}
 	if s.ReadCores.Do(ctx, request.Pass.Member, describe) != nil {
 		return nil, api.Error(protocol.RetryLater)
