@@ -126,6 +126,8 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [109a The close of a record day](109a-the-close-of-a-record-day.md) | An earlier run on 15 hosts, with faults | An earlier draft and a wider window | Finality was 2.3 to 24 s. | 0579c5ac |
 | [110 The ground of version 4](110-the-ground-of-version-4.md) | Pin old netting by digests, list excuses in the audit, and probe for outdated peers | Keep each search for ever; a mark in the handshake | The digests run 94% of netting. | 889bd1e9 |
 | [113 Failures off the path](113-failures-off-the-path.md) | List an open trade in the tree only in its first cycle and its last, and record only the side that each exclusion blames | A bitmap, and a tree that is attested after the commit | Proofs keep their format. | |
+| [121 Repos](121-repos.md) | End an open in the cycle before its close, and key lots by the close's time, so that the council keeps no link | A search for each due close's open; a close that rides on its open; a time in each row of a lot (all reasoned) | A day with 5 million repos has 20 ms to the lock, and 0.5 s after midnight's cut. | |
+| [122 Repos and old readers](122-repos-and-old-readers.md) | Turn a close's parties, and refuse a reader that has not said that it knows repos | Showing two parts of a sale; a kind that old programs ignore (both reasoned) | 68e3ceba's commands are refused, or shown nothing. | |
 | [123 The readers' share](123-the-readers-share.md) | Ration reads and handshakes, hush them at each cut-off, and give a crowd only what keeps timers on time | A fixed share of the cores alone | Worst finality beside 600 readers: 16.9 s to 0.5 s | |
 
 ## Bugs
