@@ -56,6 +56,9 @@ const ConfigVersionHeader = "Korvane-Edition"
 // SlowHeader is in each response of a node that its group finds slow. Ask it, and its workers, after the others.
 const SlowHeader = "Korvane-Slow"
 
+// OutOfStepHeader is in each response of a node that is cut off from its group, or is catching up. Send a write that waits there elsewhere too.
+const OutOfStepHeader = "Korvane-Out-Of-Step"
+
 // Error returns the error with which a node turns down a whole call.
 func Error(reason protocol.Reason) error {
 	code, ok := map[protocol.Reason]connect.Code{

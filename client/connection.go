@@ -99,10 +99,8 @@ func (c *connection) Read(b []byte) (int, error) {
 // Close skips the farewell of TLS, which could block.
 func (c *connection) Close() error { return c.raw.Close() }
 
-// direct stands in for an http.Client, which would follow a Byzantine node's redirect.
-type direct struct{ *node }
-
-func (d direct) Do(r *http.Request) (*http.Response, error) {
+// exchange sends one request, and notes that the node has responded.
+func (n *node) exchange(r *http.Request) (*http.Response, error) {
 	var used atomic.Pointer[net.Conn]
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { used.Store(&got.Conn) }}
 	sever := func() {
@@ -110,11 +108,22 @@ func (d direct) Do(r *http.Request) (*http.Response, error) {
 			(*conn).Close()
 		}
 	}
-	sender := wary.Sender{RoundTrip: d.transport.RoundTrip, Sever: sever, Patience: severAfter}
-	send := func(r *http.Request) (*http.Response, error) {
-		return d.client.exchangeCounterfoils(d.node, r, sender.Do)
+	sender := wary.Sender{RoundTrip: n.transport.RoundTrip, Sever: sever, Patience: severAfter}
+	began := time.Now()
+	response, err := sender.Do(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
+	if err == nil {
+		n.noteResponse(response.Header, time.Since(began))
 	}
-	response, err := exchangePoints(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)), send)
+	return response, err
+}
+
+// direct stands in for an http.Client, which would follow a Byzantine node's redirect.
+type direct struct{ *node }
+
+func (d direct) Do(r *http.Request) (*http.Response, error) {
+	response, err := exchangePoints(r, func(r *http.Request) (*http.Response, error) {
+		return d.client.exchangeCounterfoils(d.node, r, d.exchange)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +131,6 @@ func (d direct) Do(r *http.Request) (*http.Response, error) {
 		response.Body.Close()
 		return nil, err
 	}
-	d.noteSlowness(response)
 	if !wary.IsStream(r) {
 		response.Body = http.MaxBytesReader(nil, response.Body, int64(d.maxBytes()))
 	}

@@ -69,6 +69,9 @@ type world struct {
 type fake struct {
 	logEpoch       atomic.Uint32
 	earlierRelease atomic.Bool
+	// A frozen node responds to nothing, and counts the calls of Submit that it gets meanwhile.
+	frozen, outOfStep atomic.Bool
+	unanswered        atomic.Int64
 	rpc.UnimplementedMatchingServiceHandler
 	id      protocol.NodeID
 	network *protocol.Network
@@ -176,7 +179,7 @@ func (w *world) serve(id protocol.NodeID, l net.Listener, link [32]byte) *fake {
 	rpc.RegisterProofServiceHandler(services, fakeProofs{node: f})
 	rpc.RegisterRecoveryServiceHandler(services, fakeKeeper{node: f})
 	connecthttp.Mount(mux, services)
-	f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:]), ""), ErrorLog: log.New(io.Discard, "", 0)}
+	f.server = &http.Server{Handler: f.unlessFrozen(fakeRoster{f}.around(mux)), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:]), ""), ErrorLog: log.New(io.Discard, "", 0)}
 	go f.server.ServeTLS(l, "", "")
 	w.Cleanup(func() { f.server.Close() })
 	return f
@@ -195,6 +198,7 @@ func (w *world) eachTurn(g protocol.Group, f func()) {
 			n := w.nodes[id].Load()
 			n.mu.Lock()
 			n.probeAt, n.distrustedUntil = time.Time{}, time.Time{}
+			n.silentFrom = time.Time{}
 			n.mu.Unlock()
 		}
 		w.turns[g].Store(uint32(turn))

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// A node that failed is tried by one call this often, until it answers.
+	// A node that failed is tried by one call this often until it answers, but only once it has responded to a question.
 	probeInterval = 2 * time.Second
 	// A node that gave a false answer is asked last for this long, however it behaves.
 	disgrace = time.Minute
@@ -75,8 +75,8 @@ type node struct {
 
 	mu              sync.Mutex
 	probeAt         time.Time // zero while it answers
-	recheckAt       time.Time // zero unless it has said that it is slow
 	distrustedUntil time.Time
+	presence
 }
 
 func newNode(network *protocol.Network, id protocol.NodeID, through dialer) *node {
@@ -149,6 +149,7 @@ func (n *node) failed() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.probeAt = time.Now().Add(probeInterval)
+	n.unheard = true
 }
 
 // distrust disgraces the whole authority, or it could escape by naming another address.
@@ -177,10 +178,13 @@ func (n *node) standing(now time.Time, mayProbe bool) int {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.recheck(now)
 	switch {
 	case now.Before(n.distrustedUntil):
 		return disgraced
-	case n.stillSlow(now):
+	case n.silent(now) || n.unheard && !n.probeAt.IsZero():
+		return failing
+	case n.slow || n.outOfStep:
 		return passedOver
 	case n.probeAt.IsZero():
 		return healthy
@@ -205,6 +209,10 @@ func rank(nodes []*node, turns uint64) []*node {
 		byStanding[s] = append(byStanding[s], n)
 	}
 	good := byStanding[healthy]
+	if len(nodes) > 0 && len(byStanding[passedOver]) > nodes[0].id.Group().Faults() { // The whole group is busy, and must share the work.
+		good = append(good, byStanding[passedOver]...)
+		byStanding[passedOver] = nil
+	}
 	turn := 0
 	if len(good) > 0 {
 		turn = int(turns % uint64(len(good)))

@@ -52,7 +52,7 @@ func believed(g protocol.Group) int { return g.Faults() + 1 }
 // believe. It is the one place that decides whom to ask, when, and whom to believe.
 //
 // It keeps as many calls under way as could still settle every row. A call that
-// fails is replaced at once. One that is overdue is left running, and replaced too.
+// fails is replaced at once. One that is overdue is left running, and replaced too, as is a write whose node is away.
 type poll[V any] struct {
 	client *Client
 	group  protocol.Group
@@ -104,12 +104,14 @@ type voter[V any] struct {
 	refusal protocol.Reason
 	calls   int
 	// due is when the call under way becomes overdue, or zero without one.
-	due         time.Time
-	hangUp      context.CancelFunc // It ends that call.
-	overdue     bool
-	unreachable bool
-	faulty      bool      // Its last call failed, and not because it was busy.
-	rest        time.Time // it is not asked again before this
+	due time.Time
+	// For a write, lateAt is when that call becomes late, and lookAt when to see whether its node is away.
+	lateAt, lookAt time.Time
+	hangUp         context.CancelFunc // It ends that call.
+	overdue        bool
+	unreachable    bool
+	faulty         bool      // Its last call failed, and not because it was busy.
+	rest           time.Time // it is not asked again before this
 	// These say when the call began that gave its ballots, and the last that may have reached it and has no answer.
 	answeredCall, unaccounted time.Time
 }
@@ -165,6 +167,7 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 		now := time.Now()
 		p.forgetRetired()
 		p.stayAway()
+		p.giveUpOnAbsent(now)
 		for range wanted - p.underWay(now) {
 			v := p.next(now)
 			if v == nil {
@@ -178,6 +181,10 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			v.calls++
 			v.unaccounted = now
 			v.due = p.overdueAt(now, p.pace.timeout()<<min(max(p.hedges-1, 0), 4))
+			if p.write {
+				v.lateAt = now.Add(p.pace.late())
+				v.lookAt = now.Add(leastLate)
+			}
 			if p.shard != nil {
 				p.client.refresh(p.client.seat(v.id), routesEvery)
 				// The shard may have moved since the last try. But an heir must not take over a retired node's ballots.
@@ -250,13 +257,19 @@ func (p *poll[V]) underWay(now time.Time) (count int) {
 	return count
 }
 
-// next picks, of the nodes that may be asked now, the first that was asked least.
+// next picks, of the nodes that may be asked now, the first that was asked least. Once a write is overdue, a node that it shuns counts as asked once more.
 func (p *poll[V]) next(now time.Time) (best *voter[V]) {
+	shuns, least := p.write && p.hedges > 0, 0
 	for i := range p.voters {
 		v := &p.voters[i]
 		free := v.due.IsZero() && !now.Before(v.rest) && !now.Before(p.resume) && !(p.once && v.calls > 0)
-		if free && (best == nil || v.calls < best.calls) {
+		calls := v.calls
+		if free && shuns && v.shunned(now) {
+			calls++
+		}
+		if free && (best == nil || calls < least) {
 			best = v
+			least = calls
 		}
 	}
 	return best
@@ -266,7 +279,7 @@ func (p *poll[V]) next(now time.Time) (best *voter[V]) {
 func (p *poll[V]) wake(now time.Time) time.Time {
 	wake := now.Add(callLimit)
 	for i := range p.voters {
-		for _, t := range []time.Time{p.voters[i].due, p.voters[i].rest, p.resume} {
+		for _, t := range []time.Time{p.voters[i].due, p.voters[i].lookAt, p.voters[i].rest, p.resume} {
 			if t.After(now) && t.Before(wake) {
 				wake = t
 			}

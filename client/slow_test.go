@@ -12,11 +12,11 @@ import (
 func TestASlowNodeIsAskedLastUntilItSaysOtherwise(t *testing.T) {
 	w := newWorld(t)
 	n := w.seat(protocol.Council.Node(3))
-	n.noteSlowness(&http.Response{Header: http.Header{api.SlowHeader: {"1"}}})
+	n.noteResponse(http.Header{api.SlowHeader: {"1"}}, time.Millisecond)
 	if (&node{owner: n}).standing(time.Time{}, true) != passedOver {
 		t.Error("its worker is not passed over")
 	}
-	n.recheckAt = time.Now().Add(time.Hour)
+	n.heardAt = time.Now().Add(time.Hour)
 	for range protocol.Authorities {
 		if ranked := w.ranked(protocol.Council); ranked[protocol.Authorities-1] != n {
 			t.Fatal("it is not asked last")

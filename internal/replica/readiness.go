@@ -191,6 +191,7 @@ type Health struct {
 	role      Role
 	lag       lagMeter
 	attention attention
+	stride    stride
 
 	// Only reviewRest uses these.
 	heard   []protocol.NodeID
@@ -222,6 +223,7 @@ func (h *Health) measureLag(ctx context.Context) error {
 		own := h.standing()
 		h.lag.sample(own, time.Now())
 		h.reviewAttention(own, time.Now())
+		h.reviewStride(own, time.Now())
 		h.followers.orderer.log.Applied(own.applied)
 		h.reviewRest(own)
 		idle.Beat(ctx, RetryInterval) // A beat that stretched would be taken for a lapse of attention.
