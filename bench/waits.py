@@ -3,7 +3,7 @@
 
     bench/waits.py ./korvane 20000 calm                  the plain wait, at so many rows a second
     bench/waits.py ./korvane 20000 kill pause cut sitekill sitepause sitecut
-    bench/waits.py ./korvane 60000 rush -- --venues 0.9  a tenth of that rate, and then all of it
+    bench/waits.py ./korvane 60000 rush -- --venues 0.9  10 s at a tenth of that rate, and then 10 s of it before a cut-off
 
 A fault strikes the next proposer, or two authorities and a replica of each ledger, 20 ms before a cut-off. It is undone a cycle and a half later.
 Flags after -- go to korvane replay. RTT, CYCLE_MS and SEED shape the run. Its record is checked, and the last line has the worst figures.
@@ -22,6 +22,7 @@ FAULTS = {
 }
 CYCLE = int(os.environ.get("CYCLE_MS", 3000))
 CALM_CYCLES, FAULT_CYCLES = 4, 4
+RUSH = 10000
 
 
 def rows(path):
@@ -29,28 +30,27 @@ def rows(path):
         yield from csv.DictReader(f)
 
 
-def spread(workload, cycles, rush):
-    """Gives the trades an even pace. With a rush, the calm cycles have a tenth of it."""
-    path = workload + "/trades.csv"
+def retime(path, due):
     with open(path) as f:
         header, *lines = f
     with open(path, "w") as f:
         f.write(header)
-        each = len(lines) // cycles
-        for i, line in enumerate(lines):
-            at = i * CYCLE // each
-            if not rush or at >= CALM_CYCLES * CYCLE or i % 10 == 0:
-                f.write(f"{at},{line.split(',', 1)[1]}")
+        f.writelines(f"{due(row)},{line.split(',', 1)[1]}" for row, line in enumerate(lines))
 
 
 def play(korvane, rate, scenes, flags, work):
     workload, record = work + "/workload", work + "/record"
     faults = [s for s in scenes if s in FAULTS]
-    cycles = CALM_CYCLES + FAULT_CYCLES * len(faults) + 3 * ("rush" in scenes)
+    cycles, length, each = CALM_CYCLES + FAULT_CYCLES * len(faults), CYCLE, rate * CYCLE // 1000
+    due = lambda row: row * CYCLE // each
+    if "rush" in scenes:
+        before = rate * RUSH // 10000
+        cycles, length, each = 1, 2 * RUSH, 11 * before
+        due = lambda row: row * RUSH // before if row < before else RUSH + (row - before) * RUSH // (10 * before)
     run = lambda *args: subprocess.run([korvane, *map(str, args)], check=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-    run("generate", "--workload", workload, "--obligations", rate * CYCLE // 1000, "--cycle-ms", CYCLE, "--cycles", cycles, "--short", 0,
+    run("generate", "--workload", workload, "--obligations", each, "--cycle-ms", length, "--cycles", cycles, "--short", 0,
         "--seed", os.environ.get("SEED", random.randrange(1 << 30)))
-    spread(workload, cycles, "rush" in scenes)
+    retime(workload + "/trades.csv", due)
     with open(workload + "/faults.csv", "w") as f:
         print("at_ms,action,target", file=f)
         for i, name in enumerate(faults):
@@ -69,8 +69,8 @@ def play(korvane, rate, scenes, flags, work):
 def main(korvane, rate, *words):
     split = words.index("--") if "--" in words else len(words)
     scenes, flags = words[:split], words[split + 1:]
-    if unknown := set(scenes) - {"calm", "rush", *FAULTS}:
-        sys.exit(f"unknown scenes: {', '.join(sorted(unknown))}")
+    if scenes != ("rush",) and not set(scenes) <= {"calm", *FAULTS}:
+        sys.exit(f"give rush alone, or any of calm, {', '.join(FAULTS)}")
     with tempfile.TemporaryDirectory() as work:
         try:
             faults, finality, waits = play(korvane, int(rate), scenes, flags, work)
@@ -85,15 +85,17 @@ def main(korvane, rate, *words):
         worst[:] = max(worst[0], final), max(worst[1], p99)
         print(f"{name:20} finality {final:5.0f}   acknowledgement p50 {p50:5.0f}, p99 {p99:5.0f}")
 
-    stretch("calm", CYCLE, CALM_CYCLES * CYCLE - CYCLE // 2)
+    if "rush" in scenes:
+        stretch("calm", RUSH // 2, RUSH)
+        stretch("rush, first 2 s", RUSH, RUSH + 2000)
+        stretch("rush, the rest", RUSH + 2000, 2 * RUSH + 1)
+    else:
+        stretch("calm", CYCLE, CALM_CYCLES * CYCLE - CYCLE // 2)
     for i, name in enumerate(faults):
         cutoff = (CALM_CYCLES + FAULT_CYCLES * i) * CYCLE
         stretch(name + ", fault", cutoff - 500, cutoff + 1000)
         stretch(name + ", down", cutoff + 1000, cutoff + CYCLE * 3 // 2)
         stretch(name + ", return", cutoff + CYCLE * 3 // 2, cutoff + CYCLE * 7 // 2)
-    if "rush" in scenes:
-        for i in range(CALM_CYCLES, CALM_CYCLES + 3):
-            stretch(f"rush, cycle {i - CALM_CYCLES + 1}", i * CYCLE + 1, (i + 1) * CYCLE + 1)
     print(f"worst finality {worst[0]:.0f} ms, worst acknowledgement p99 {worst[1]:.0f} ms")
 
 

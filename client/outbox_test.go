@@ -239,3 +239,17 @@ func TestCallsAreSmallerForAsLongAsTheyQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowOpensWhileNothingQueuesHoweverLittleIsSent(t *testing.T) {
+	for queued, want := range map[time.Duration]float64{0: maxWindow, congestedFrom: firstWindow} {
+		w := window{size: firstWindow}
+		for range 2000 {
+			w.sent(smallCall, time.Time{})
+			w.answered(smallCall, queued)
+			w.ended(smallCall)
+		}
+		if w.size != want {
+			t.Errorf("after calls that queued for %v it has %.0f rows", queued, w.size)
+		}
+	}
+}

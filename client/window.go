@@ -98,10 +98,11 @@ func (w *window) ended(rows int) {
 
 // answered adapts the window to how long a call waited for its turn. Each row adds up to one row, or takes up to half
 // a row. Two Byzantine authorities that always report a long wait therefore take less than five honest ones add.
+// While no call queues, it grows even if it is not in use, so that it is wide open when a rush comes.
 func (w *window) answered(rows int, queued time.Duration) {
 	w.queued += (min(queued, targetQueueing) - w.queued) / 8
 	spare := max(1-float64(queued)/float64(targetQueueing), -0.5)
-	if spare < 0 || w.rows >= int(w.size)/2 {
+	if spare < 0 || w.rows >= int(w.size)/2 || queued == 0 && w.queued < time.Millisecond {
 		w.resize(spare * float64(rows))
 	}
 }

@@ -11,6 +11,12 @@ const (
 	// slowFor is how long one slow answer says that the next will be slow too.
 	slowFor = 250 * time.Millisecond
 
+	// storedWindows bounds the rows that a window leaves out, in case the shards are slower than the checks.
+	storedWindows = 2
+	// strainLasts is how long an authority counts as overloaded after its calls have, on average, taken longer than they should.
+	// It goes on for as long as calls then queue, or each lull in an overload would let in a new backlog.
+	strainLasts = 3 * time.Second
+
 	// maxCredit is how far behind the others a member that has sent less than its share may stand. Without it such
 	// a member would wait, after each call, for every member of a league to have one full call served.
 	maxCredit = api.MaxRows
@@ -43,7 +49,12 @@ type fairQueue struct {
 	ahead int
 	// held counts the rows of calls that have ended, which a [brake] has yet to let go. They count against no member, but the least window of them closes it.
 	held int
-	pace callPace
+	// stored counts those of the rows in progress that five authorities have checked and stored, and that did not go ahead.
+	// The window leaves them out while it keepsUp, which it does not before strainedUntil.
+	stored        int
+	keepsUp       bool
+	strainedUntil time.Time
+	pace          callPace
 	// begun has the calls in progress, oldest first.
 	begun     []*queuedCall
 	slowUntil time.Time
@@ -83,8 +94,10 @@ type queuedCall struct {
 	arrived time.Time
 	decided chan struct{}
 
-	began     time.Time
-	wentAhead bool
+	began             time.Time
+	wentAhead, stored bool
+	// among is how many rows were in progress once it had begun.
+	among int
 	// filled says that the window was well filled, so that the call's speed says something about the window's size.
 	filled     bool
 	retryAfter time.Duration // zero unless it was refused
@@ -116,11 +129,14 @@ func (q *fairQueue) target() time.Duration { return q.aim(min(q.pace.quickest, q
 // slow reports whether calls take twice as long as they should. The window cannot mend that if it is
 // this authority that lags, while the others keep it busy with their batches.
 func (q *fairQueue) slow(now time.Time) bool {
-	if now.Before(q.slowUntil) {
-		return true
+	return now.Before(q.slowUntil) || q.longestInProgress(now) > 2*q.target()
+}
+
+func (q *fairQueue) longestInProgress(now time.Time) time.Duration {
+	if oldest := slices.IndexFunc(q.begun, func(c *queuedCall) bool { return c.flow.telling(now) }); oldest >= 0 {
+		return now.Sub(q.begun[oldest].began)
 	}
-	oldest := slices.IndexFunc(q.begun, func(c *queuedCall) bool { return c.flow.telling(now) })
-	return oldest >= 0 && now.Sub(q.begun[oldest].began) > 2*q.target()
+	return 0
 }
 
 // start is the position from which a member's next call is served.
@@ -177,7 +193,27 @@ func (q *fairQueue) hasRoomAhead(rows int) bool {
 // windowOpen reports whether a call that waits may begin. Light callers take up at most half of the
 // window, however many rows they have. They do not wait, so a few dozen could otherwise keep it full for good.
 func (q *fairQueue) windowOpen() bool {
-	return q.held < minWindow && q.inProgress-q.ahead+min(q.ahead, int(q.window)/2) < int(q.window)
+	counted := q.inProgress - q.ahead + min(q.ahead, int(q.window)/2)
+	if q.keepsUp {
+		counted -= min(q.stored, storedWindows*int(q.window))
+	}
+	return q.held < minWindow && counted < int(q.window)
+}
+
+// review decides whether stored rows count against the window. It is sized by the load so far, and learns of a rush only a whole
+// call later. Rows are stored in a third of that time, and at the pace of the group's processors. So while
+// answers are prompt, a rush gets in as fast as it can be checked, and no more rows wait to be checked than ever did.
+func (q *fairQueue) review(now time.Time) {
+	q.keepsUp = q.stored > 0 && !now.Before(q.strainedUntil) && q.longestInProgress(now) <= q.target()
+}
+
+// markStored notes that a call's rows only wait for the log and for their answers.
+func (q *fairQueue) markStored(c *queuedCall, now time.Time) {
+	if !c.stored && !c.wentAhead {
+		c.stored = true
+		q.stored += c.rows
+		q.serve(now)
+	}
 }
 
 func (q *fairQueue) hasRoom(rows int) bool {
@@ -253,6 +289,7 @@ func (q *fairQueue) join(member string, rows int, now time.Time) *queuedCall {
 		return c
 	}
 	q.place(f, now)
+	q.review(now)
 	if q.mayGoAhead(f, rows) && (q.waiting > 0 || !q.hasRoom(rows)) {
 		q.goAhead(c, now)
 		return c
@@ -273,6 +310,7 @@ func (q *fairQueue) join(member string, rows int, now time.Time) *queuedCall {
 
 // serve begins waiting calls while the window has room.
 func (q *fairQueue) serve(now time.Time) {
+	q.review(now)
 	for len(q.backlogged) > 0 && q.windowOpen() {
 		next := q.backlogged[0]
 		for _, f := range q.backlogged {
@@ -325,6 +363,7 @@ func (q *fairQueue) begin(c *queuedCall, now time.Time) {
 	q.inProgress += c.rows
 	c.began = now
 	q.begun = append(q.begun, c)
+	c.among = q.inProgress
 	c.filled = q.inProgress >= int(q.window)/q.filledPart
 	close(c.decided)
 }
@@ -359,6 +398,9 @@ func (q *fairQueue) vacate(c *queuedCall) {
 	q.inProgress -= c.rows
 	if c.wentAhead {
 		q.ahead -= c.rows
+	}
+	if c.stored {
+		q.stored -= c.rows
 	}
 	place := slices.Index(q.begun, c)
 	q.begun = slices.Delete(q.begun, place, place+1)
@@ -401,5 +443,12 @@ func (q *fairQueue) adapt(c *queuedCall, ordered int, now time.Time) {
 	if ordered > 0 && took > 2*q.target() && c.flow.telling(now) {
 		q.slowUntil = now.Add(slowFor)
 	}
-	q.window = min(max(q.window+float64(ordered)*windowStep(took, q.target(), c.filled), float64(q.least)), float64(q.widest))
+	if q.pace.usual > q.target() || now.Before(q.strainedUntil) && c.began.Sub(c.arrived) >= longQueueing {
+		q.strainedUntil = now.Add(strainLasts)
+	}
+	step := float64(ordered) * windowStep(took, q.target(), c.filled)
+	if step > 0 && q.keepsUp { // So many rows were not too many, and must not become so at the first slow answers.
+		step = max(step, min(float64(ordered), float64(c.among)-q.window))
+	}
+	q.window = min(max(q.window+step, float64(q.least)), float64(q.widest))
 }

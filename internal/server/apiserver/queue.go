@@ -79,7 +79,13 @@ func (q *Queue) admit(ctx context.Context, v *visit, caller string, rows int, or
 	if c.retryAfter > 0 {
 		return nil, api.RetryLater(c.retryAfter)
 	}
-	return q.note(v, c.flow, rows, func() { q.finish(c, ordered(), v.furtherParts) }), nil
+	stay := q.note(v, c.flow, rows, func() { q.finish(c, ordered(), v.furtherParts) })
+	stay.stored = func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.fair.markStored(c, time.Now())
+	}
+	return stay, nil
 }
 
 // finish ends a call, and holds its rows for as long as the brake says. It needs q.mu.

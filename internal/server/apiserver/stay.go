@@ -11,6 +11,8 @@ type admission struct {
 	// addUnsent changes the rows that count against the caller alone, and release frees the room for others.
 	addUnsent func(rows int)
 	release   func()
+	// stored is for [Turn.Stored].
+	stored func()
 
 	mu           sync.Mutex
 	worked, sent bool

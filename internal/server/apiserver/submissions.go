@@ -21,12 +21,15 @@ const (
 type Submissions struct {
 	*Queue
 	crowd crowd // The queue's lock guards it.
+	// outOfStep, unless it is nil, says that another authority would answer sooner.
+	outOfStep func() bool
 }
 
 // Submissions returns the way into the room of Submit. A process asks for it only once.
 func (s *Scheduler) Submissions() *Submissions {
 	n := s.node
 	q := &Submissions{Queue: s.Queue(Obligations), crowd: newCrowd(s.processor.cores, n.Net().Shards)}
+	q.outOfStep = func() bool { return n.Health.OutOfStep() }
 	q.meter = &n.Monitor.Intake
 	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
 		q.mu.Lock()
@@ -50,6 +53,9 @@ type Turn struct {
 
 	admission *admission
 }
+
+// Stored says that five authorities have checked and stored all the call's rows. Call it before Leave, if at all.
+func (t *Turn) Stored() { t.admission.stored() }
 
 // Leave must be called once the work is over, even if that is after the caller has gone.
 func (t *Turn) Leave() { t.admission.workDone() }
@@ -83,7 +89,7 @@ func (q *Submissions) awaitTurn(ctx context.Context, request *pb.SubmitRequest, 
 
 	q.mu.Lock()
 	now := time.Now()
-	if request.OnlyIfPrompt && q.fair.slow(now) {
+	if request.OnlyIfPrompt && (q.fair.slow(now) || q.outOfStep != nil && q.outOfStep()) {
 		q.mu.Unlock()
 		q.meter.Refuse(member)
 		return nil, api.RetryLater(slowFor)

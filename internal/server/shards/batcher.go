@@ -31,7 +31,8 @@ const (
 	activeFor = 100 * time.Millisecond
 	// maxStoring is how many batches may await their five batch verifiers. When those are slow, rows
 	// gather into fewer and larger batches, which cost less for each row.
-	maxStoring = 3
+	// Full ones could be no larger, so maxStoringFull more of them may.
+	maxStoring, maxStoringFull = 3, 5
 	// resendAfter is how long peers get to vouch for a batch before it is sent again.
 	resendAfter = 400 * time.Millisecond
 )
@@ -46,7 +47,8 @@ type batcher struct {
 	vouched *vouchedMark // shared by the process's batchers
 	trickle *trickleMeter
 	wake    chan struct{}
-	storing chan struct{} // holds a token for each batch that awaits its batch verifiers
+	// These hold a token for each batch that awaits its batch verifiers.
+	storing, storingFull chan struct{}
 
 	lease          atomic.Pointer[lease] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
@@ -84,6 +86,7 @@ type batch struct {
 	cycle  uint64
 	giveUp context.CancelFunc
 
+	stored    chan struct{} // closed once five authorities have it
 	ordered   chan struct{} // closed once answered is set
 	answered  intake.Answered
 	height    uint64        // of the block that has it
@@ -96,6 +99,7 @@ type batch struct {
 
 func newBatcher(n *replica.Node, index int, vouched *vouchedMark) (d *batcher, err error) {
 	d = &batcher{node: n, index: index, vouched: vouched, trickle: newTrickleMeter(), wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
+	d.storingFull = make(chan struct{}, maxStoringFull)
 	d.shard, err = replica.Follow(n, replica.Setup[*intake.Shard, []intake.Answered]{
 		Name: fmt.Sprintf("shard-%d", index),
 		Build: func(records machine.Records) *intake.Shard {
@@ -124,7 +128,7 @@ func (d *batcher) add(configVersion uint32, p *intake.Packed) (b *batch, first i
 		}
 	}
 	if b == nil || b.size+p.Size() > intake.MaxBatch {
-		b = &batch{configVersion: configVersion, ordered: make(chan struct{}), done: make(chan struct{})}
+		b = &batch{configVersion: configVersion, stored: make(chan struct{}), ordered: make(chan struct{}), done: make(chan struct{})}
 		if now := d.now.Load(); now != nil {
 			b.came = *now
 		}
@@ -143,11 +147,7 @@ func (d *batcher) add(configVersion uint32, p *intake.Packed) (b *batch, first i
 
 func (d *batcher) run(ctx context.Context) error {
 	for {
-		select {
-		case d.storing <- struct{}{}:
-		case <-ctx.Done():
-			return nil
-		}
+		room := d.awaitRoom(ctx)
 		b, more := d.next(ctx)
 		if b == nil {
 			return nil
@@ -155,15 +155,41 @@ func (d *batcher) run(ctx context.Context) error {
 		go func() {
 			defer close(b.done)
 			if t := d.lease.Load(); t == nil {
-				<-d.storing
-			} else if err := d.carry(t.ctx, b); err != nil && !errors.Is(err, context.Canceled) {
+				<-room
+			} else if err := d.carry(t.ctx, b, room); err != nil && !errors.Is(err, context.Canceled) {
 				d.node.Fatal(fmt.Errorf("storing a batch: %w", err))
 			}
 		}()
 		if !more {
-			idle.For(ctx, d.interval())
+			d.gather(ctx, intake.MaxBatch, d.interval())
 		}
 	}
+}
+
+// awaitRoom takes a token for the next batch, and returns where. It is nil if ctx has ended.
+func (d *batcher) awaitRoom(ctx context.Context) chan struct{} {
+	for {
+		var spare chan struct{}
+		if d.waitingRows() >= intake.MaxBatch {
+			spare = d.storingFull
+		}
+		select {
+		case d.storing <- struct{}{}:
+			return d.storing
+		case spare <- struct{}{}:
+			return spare
+		case <-d.wake:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// gather waits for some time, or until so many rows are waiting.
+func (d *batcher) gather(ctx context.Context, enough int, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	d.awaitRows(ctx, enough)
 }
 
 // interval gives this origin its part of the batches that the log can take.
@@ -187,9 +213,7 @@ func (d *batcher) interval() time.Duration {
 func (d *batcher) next(ctx context.Context) (b *batch, more bool) {
 	rows := d.awaitRows(ctx, 1)
 	if delay := d.trickle.delay(rows, d.node.Net(), d.node.Now()); delay > 0 {
-		gathering, cancel := context.WithTimeout(ctx, delay)
-		d.awaitRows(gathering, worthwhileRows)
-		cancel()
+		d.gather(ctx, worthwhileRows, delay)
 	}
 	if ctx.Err() != nil {
 		return nil, false
@@ -201,16 +225,19 @@ func (d *batcher) next(ctx context.Context) (b *batch, more bool) {
 	return b, len(d.filling) > 0
 }
 
+func (d *batcher) waitingRows() (rows int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, b := range d.filling {
+		rows += b.rows
+	}
+	return rows
+}
+
 // awaitRows returns how many rows are waiting, once that is enough or ctx has ended.
 func (d *batcher) awaitRows(ctx context.Context, enough int) int {
 	for {
-		rows := 0
-		d.mu.Lock()
-		for _, b := range d.filling {
-			rows += b.rows
-		}
-		d.mu.Unlock()
-		if rows >= enough || ctx.Err() != nil {
+		if rows := d.waitingRows(); rows >= enough || ctx.Err() != nil {
 			return rows
 		}
 		select {
@@ -220,8 +247,8 @@ func (d *batcher) awaitRows(ctx context.Context, enough int) int {
 	}
 }
 
-// carry takes one batch all the way.
-func (d *batcher) carry(ctx context.Context, b *batch) error {
+// carry takes one batch all the way. It gives back its token to the room once the batch is stored.
+func (d *batcher) carry(ctx context.Context, b *batch, room <-chan struct{}) error {
 	n := d.node
 	b.cycle = d.closed.Load() + 1
 	ctx, b.giveUp = context.WithCancel(ctx)
@@ -265,7 +292,7 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	}
 	for d.bequeath(ctx, data) != nil {
 		if err := idle.For(ctx, replica.RetryInterval); err != nil {
-			<-d.storing
+			<-room
 			return err
 		}
 	}
@@ -275,10 +302,11 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 		prepared.Foresee(d.closed.Load() + 1)
 	}
 	stored, err := n.Attester.AwaitQuorum(ctx, claim, resendAfter, send)
-	<-d.storing
+	<-room
 	if err != nil {
 		return err
 	}
+	close(b.stored)
 
 	submit := func() {
 		if stored.Epoch < n.Net().Epoch() {

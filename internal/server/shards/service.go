@@ -204,6 +204,9 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		turn.Ordered = ordered + attested(response, rows.away)
 		return err
 	}
+	if len(rows.away) == 0 && allStored(ctx, sent) {
+		turn.Stored()
+	}
 	for _, p := range sent {
 		select {
 		case <-p.batch.done:
@@ -232,6 +235,20 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	}
 	response.Answers = slices.DeleteFunc(response.Answers, func(a *pb.Answer) bool { return a == nil }) // An earlier one repeats for those.
 	return response, nil
+}
+
+// allStored waits until five authorities have stored each parcel's batch. It reports false if one is done first, or the caller has gone.
+func allStored(ctx context.Context, sent []parcel) bool {
+	for _, p := range sent {
+		select {
+		case <-p.batch.stored:
+		case <-p.batch.done:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return len(sent) > 0
 }
 
 // attested counts the rows that workers have had ordered.
