@@ -128,6 +128,8 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [113 Failures off the path](113-failures-off-the-path.md) | List an open trade in the tree only in its first cycle and its last, and record only the side that each exclusion blames | A bitmap, and a tree that is attested after the commit | Proofs keep their format. | |
 | [121 Repos](121-repos.md) | End an open in the cycle before its close, and key lots by the close's time, so that the council keeps no link | A search for each due close's open; a close that rides on its open; a time in each row of a lot (all reasoned) | A day with 5 million repos has 20 ms to the lock, and 0.5 s after midnight's cut. | |
 | [122 Repos and old readers](122-repos-and-old-readers.md) | Turn a close's parties, and refuse a reader that has not said that it knows repos | Showing two parts of a sale; a kind that old programs ignore (both reasoned) | 68e3ceba's commands are refused, or shown nothing. | |
+| [117 Heads offered unasked](117-heads-offered-unasked.md) | Sign each block when the log has it, and save heads in two slots with one sync | Offering at the shard (built); keepers that put heads together (reasoned) | A lone deposit: 35 ms to 9 | |
+| [118 Silent nodes, and rushes](118-silence-and-rushes.md) | Ask a node's health when a write is late; leave stored rows out of the window | Constant probes; a wider window | A tenfold rush queues for 0.1 s, and not 1 s, in a model | |
 | [123 The readers' share](123-the-readers-share.md) | Ration reads and handshakes, hush them at each cut-off, and give a crowd only what keeps timers on time | A fixed share of the cores alone | Worst finality beside 600 readers: 16.9 s to 0.5 s | |
 
 ## Bugs
