@@ -27,6 +27,8 @@ type asset struct {
 	accounts []account
 	// cheapest is the amounts of the obligation with the least cash for a unit.
 	cheapest wideAmounts
+	// deliveries counts its obligations, struck or not.
+	deliveries int
 	// late is nil unless accounts have been opened since a draft numbered the others.
 	late *lateAccounts
 }

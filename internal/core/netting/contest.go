@@ -186,6 +186,7 @@ func (f *fitting) asideOrBusy() bitmap {
 
 // openAll takes out every obligation.
 func (f *fitting) openAll() {
+	clear(f.tied)
 	for w := range f.out {
 		f.out[w] = math.MaxUint64
 	}

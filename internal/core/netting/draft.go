@@ -156,6 +156,7 @@ func newDraft(b largeBook, request Request) *draft {
 		f.touched.add(number)
 	}
 	short, _ := d.survey()
+	short, _ = f.untie(short, nil, f.length)
 	newPeeler(f).peel(short)
 	if !f.contest() && !f.gaveUp {
 		d.sweep()
@@ -233,6 +234,7 @@ func (d *draft) repair(b largeBook, request Request) bool {
 		d.aside.remove(position)
 	}
 	waiting := slices.Clone(d.aside)
+	short, _ = d.untie(short, risen, d.length-d.fitted)
 	p := newPeeler(d.fitting)
 	p.firm = link(d.fitted)
 	p.rewound = newBitmap(d.count)

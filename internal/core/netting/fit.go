@@ -37,6 +37,8 @@ type fitting struct {
 	spent []bool
 	// shortAtFirst and wanting are sets of accounts' numbers.
 	shortAtFirst, wanting bitmap
+	// tied says, by asset, whether it is a knot whose deliveries have been chosen (knots.go).
+	tied []bool
 	// touched is nil except in a draft.
 	touched *accountSet
 }
@@ -96,11 +98,15 @@ func (f *fitting) spenders() (members []protocol.Member) {
 func (f *fitting) isUrgent(position uint32) bool { return f.urgent != nil && f.urgent.has(position) }
 
 func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
+	short, unwound := f.untie(short, nil, f.length)
 	newPeeler(f).peel(short)
 	room := newWaitingRoom(f)
 	complete := !f.WithoutSearch && f.contest()
 	if f.gaveUp {
 		return nil, Sum{}
+	}
+	for _, position := range unwound {
+		f.aside.remove(position)
 	}
 	if f.finished && (!f.Fairer || f.claimsEnd() == 0) {
 		return f.blame(f.lackingAccount)

@@ -66,6 +66,8 @@ type turn struct {
 	// ceiling is the account's funds and all its credits. It is set once the account has begun.
 	ceiling int64
 	begun   bool
+	// cornered says that the account has opened all but its tied purchases, and is still short.
+	cornered bool
 }
 
 func newPeeler(f *fitting) *peeler {
@@ -319,6 +321,12 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 		}
 	}
 	for range turnDebits {
+		if own.next == 0 && own.level.Negative() && p.tied != nil && side == payment && !t.cornered {
+			t.cornered = true
+			t.target = 0
+			t.more = 0
+			own.next = p.find(t.name, t.number).newest
+		}
 		if own.next == 0 {
 			return true
 		}
@@ -330,13 +338,13 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 		packed := p.at(position)
 		own.next = packed.older[side]
 		w.work++
-		if !p.out.addShared(position) {
+		p.unpack(packed, &o)
+		if side == payment && !t.cornered && p.isTied(&o) || !p.out.addShared(position) {
 			continue
 		}
 		if enough {
 			t.more--
 		}
-		p.unpack(packed, &o)
 		if amountOf(&o, side) > t.ceiling {
 			p.aside.addShared(position)
 		}

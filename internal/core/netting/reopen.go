@@ -103,6 +103,7 @@ func (d *draft) eachHopeful(number uint32, waiting bitmap, visit func(*entry)) (
 	side, short := d.side(number), d.shortAtFirst.has(number)
 	room := d.standings[number].level.Capped()
 	more, patience := reopenedDebits, reopenedLooks
+	var o Obligation
 	var e entry
 	for next := d.arrears[number].latest; next != 0 && (!short || more > 0 && patience > 0); looks++ {
 		f := d.chained.at(next - 1)
@@ -111,7 +112,11 @@ func (d *draft) eachHopeful(number uint32, waiting bitmap, visit func(*entry)) (
 		if !waiting.has(f.position) || d.struck.has(f.position) {
 			continue
 		}
-		d.load(f.position, &e)
+		d.unpack(d.at(f.position), &o)
+		if d.isTied(&o) {
+			continue
+		}
+		d.resolve(f.position, &o, &e)
 		own, other := &e.transfers[side], &e.transfers[1-side]
 		if own.amount > d.notes[number].ceiling || other.amount > d.notes[other.from].ceiling {
 			continue

@@ -1,0 +1,191 @@
+package netting
+
+import (
+	"cmp"
+	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/core/netting/search"
+	"korvane.example/korvane/internal/core/netting/unwind"
+	"korvane.example/korvane/protocol"
+)
+
+// In a knot, one missing link would have the peel open every delivery, and the search would take seconds over those. So version 4
+// gives each knot to package unwind first. Its deliveries are then tied: the peel and the search leave them alone if they can.
+
+const (
+	// A knot has at least leastKnot deliveries. Its accounts that cannot spare a part in sparePart of their sales pass on half of all,
+	// and they hold at most heldFactor times what is lacking.
+	leastKnot  = 64
+	sparePart  = 16
+	heldFactor = 4
+	// A repair unties knots of at most knotRows deliveries, and knotFactor more for each obligation that is new to it. No fit unties over mostKnotRows.
+	knotRows     = 1 << 20
+	knotFactor   = 4
+	mostKnotRows = 1 << 24
+	// mostUntied bounds the sum of a knot's quantities, and that of its cash.
+	mostUntied = 1 << 60
+)
+
+// A knot is a security, and the choice that package unwind has made in it.
+type knot struct {
+	*unwind.Knot
+	id   protocol.Asset
+	held []int64 // by the account's index
+}
+
+func (f *fitting) isTied(o *Obligation) bool {
+	return int(o.Security) < len(f.tied) && f.tied[o.Security] && o.Quantity > 0
+}
+
+// untie chooses afresh in the knots that have some short or risen accounts, given how many obligations are new.
+// It returns the accounts that are then short. What it leaves out is aside, and listed.
+func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillShort []shortAccount, left []uint32) {
+	knots := f.findKnots(short, risen, min(mostKnotRows, knotRows+knotFactor*fresh))
+	if len(knots) == 0 {
+		return short, nil
+	}
+	parallel.GuardedEach(len(knots), func(i int) {
+		f.heedStop()
+		knots[i].Knot = unwind.Untie(f.deliveriesIn(knots[i].id), knots[i].held)
+	})
+	f.searched = true // The accounts' chains no longer end with what is out.
+	var e entry
+	for _, k := range knots {
+		f.tied[k.id] = true
+		f.steps += k.Steps
+		security := &f.assets[k.id]
+		for i := range k.Deliveries {
+			d := &k.Deliveries[i]
+			if d.Out {
+				f.aside.add(d.Position)
+				left = append(left, d.Position)
+			}
+			if d.Out == f.out.has(d.Position) {
+				continue
+			}
+			e.position = d.Position
+			e.transfers[payment] = transfer{from: uint32(security.accounts[d.To].member), to: uint32(security.accounts[d.From].member), amount: d.Cash}
+			e.transfers[delivery] = transfer{from: security.numberAt(d.From), to: security.numberAt(d.To), amount: d.Quantity}
+			if d.Out {
+				f.leaveOut(&e)
+			} else {
+				f.putBack(&e)
+				f.aside.remove(d.Position)
+			}
+		}
+	}
+	for member := range uint32(f.members()) {
+		if f.standings[member].level.Negative() {
+			stillShort = append(stillShort, shortAccount{name: protocol.AccountOf(protocol.Member(member), protocol.Cash), number: member})
+		}
+	}
+	for _, a := range short {
+		if a.name.Asset() != protocol.Cash && f.standings[a.number].level.Negative() {
+			stillShort = append(stillShort, a)
+		}
+	}
+	return stillShort, left
+}
+
+// findKnots returns the knots among the securities of some accounts, the largest first. If they have too many deliveries, the largest are left to the peel.
+func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (knots []knot) {
+	if !f.Prompt || f.WithoutSearch || f.Effort != search.Deep {
+		return nil
+	}
+	seen := newBitmap(len(f.assets))
+	suspect := func(id protocol.Asset) {
+		if f.assets[id].deliveries >= f.limits.leastKnot() && id != protocol.Cash && !seen.has(uint32(id)) {
+			seen.add(uint32(id))
+			knots = append(knots, knot{id: id})
+		}
+	}
+	f.tied = extended(f.tied, len(f.assets))
+	for _, a := range short {
+		suspect(a.name.Asset())
+	}
+	for _, number := range risen {
+		suspect(f.assetAt(number))
+	}
+	parallel.GuardedStretches(len(knots), 16, func(start, end int) {
+		for i := start; i < end; i++ {
+			knots[i].held = f.heldIfKnot(knots[i].id)
+		}
+	})
+	for _, k := range knots {
+		f.steps += int64(len(f.assets[k.id].accounts))
+		f.tied[k.id] = false
+	}
+	knots = slices.DeleteFunc(knots, func(k knot) bool { return k.held == nil })
+	slices.SortFunc(knots, func(a, b knot) int {
+		return cmp.Or(cmp.Compare(f.assets[b.id].deliveries, f.assets[a.id].deliveries), cmp.Compare(a.id, b.id))
+	})
+	for i, k := range slices.Backward(knots) {
+		room -= f.assets[k.id].deliveries
+		if room < 0 {
+			return knots[i+1:]
+		}
+	}
+	return knots
+}
+
+// leastKnot is lower in a network that nets every book as a large one.
+func (l Limits) leastKnot() int { return min(leastKnot, 2+l.Small) }
+
+func (as *accounts) assetAt(number uint32) protocol.Asset {
+	if late := int(number) - as.sorted; late >= 0 {
+		return as.lateNames[late].Asset()
+	}
+	return protocol.Asset(as.assetOf(number))
+}
+
+// heldIfKnot returns nil unless a security is a knot, and otherwise what each of its accounts holds, up to its sales.
+func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64) {
+	security := &f.assets[id]
+	held = make([]int64, len(security.accounts))
+	var sold, passed, lacking, holdings int64
+	for index := range security.accounts {
+		a := &security.accounts[index]
+		sales := a.outflow.Capped()
+		if sales >= mostUntied-sold {
+			return nil
+		}
+		held[index] = min(sales, f.Funds.Of(protocol.AccountOf(a.member, id)))
+		balance := a.net.Plus(held[index]).Capped()
+		if balance < sales/sparePart {
+			passed += sales + min(0, a.net.Capped())
+		}
+		sold += sales
+		holdings += held[index]
+		lacking -= min(0, balance)
+	}
+	if passed < sold/2 || holdings/heldFactor > lacking && !f.tied[id] || !f.value.Less(search.SumOf(mostUntied)) {
+		return nil
+	}
+	return held
+}
+
+// deliveriesIn lists a security's deliveries that are not struck, by seller. It follows many chains in step, so that their cache misses overlap.
+func (f *fitting) deliveriesIn(id protocol.Asset) []unwind.Delivery {
+	security := &f.assets[id]
+	parts := make([][]unwind.Delivery, min(len(security.accounts), 1+security.deliveries>>13))
+	parallel.GuardedEach(len(parts), func(part int) {
+		list := make([]unwind.Delivery, 0, security.deliveries/len(parts))
+		var o Obligation
+		for index := part; index < len(security.accounts); index += len(parts) {
+			for next := security.accounts[index].newest; next != 0; {
+				position, packed := next-1, f.at(next-1)
+				next = packed.older[delivery]
+				f.unpack(packed, &o)
+				if o.Quantity > 0 && !f.struck.has(position) {
+					list = append(list, unwind.Delivery{From: uint32(index), To: security.index(o.Buyer), Quantity: o.Quantity, Cash: o.Cash, Position: position})
+				}
+			}
+		}
+		parts[part] = list
+	})
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return slices.Concat(parts...)
+}
