@@ -16,7 +16,7 @@ import (
 const (
 	// A knot has at least leastKnot deliveries. Its accounts that cannot spare a part in sparePart of their sales pass on half of all,
 	// and they hold at most heldFactor times what is lacking.
-	leastKnot  = 64
+	leastKnot  = 16
 	sparePart  = 16
 	heldFactor = 4
 	// A repair unties knots of at most knotRows deliveries, and knotFactor more for each obligation that is new to it. No fit unties over mostKnotRows.
@@ -159,7 +159,9 @@ func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64) {
 		holdings += held[index]
 		lacking -= min(0, balance)
 	}
-	if passed < sold/2 || holdings/heldFactor > lacking && !f.tied[id] || !f.value.Less(search.SumOf(mostUntied)) {
+	passing := passed >= sold/2 && (holdings/heldFactor <= lacking || f.tied[id])
+	bare := passed >= sold/sparePart && holdings <= lacking/2
+	if !passing && !bare || !f.value.Less(search.SumOf(mostUntied)) {
 		return nil
 	}
 	return held

@@ -1,20 +1,30 @@
 // Package unwind chooses what to leave out of one security whose accounts pass on what they receive, and hold next to nothing.
 //
 // Such a security is a knot. A search by prices is slow there, since every account must come out at exactly zero. But rings
-// and chains of resale pass one quantity along, so the deliveries of each quantity are taken by themselves. The shortest paths
-// from the accounts that sell more of them to those that buy more are set apart (paths.go). All the rest are rings, which need no
-// holdings. So leaving out every path always fits, and the choice is only among the paths (choose.go).
+// and chains of resale pass one quantity along, and that gives three stages:
+//
+//  1. The deliveries of each quantity are divided into trails (trails.go): the shortest paths from the accounts that sell
+//     more of them to those that buy more, and rings. Rings need no holdings, so leaving out every path always fits.
+//  2. The trails are cut into stretches at the dealers, and at accounts with something to spare. Each stretch settles whole or not at all,
+//     so the accounts inside it need no thought. The others leave out stretches until none is short (choose.go).
+//  3. A dealer has so many stretches that it can make up any amount. So the dealers net their lacks, whatever the quantities (dealers.go).
 //
 // The work is linear in the deliveries, and the result does not depend on the cores. journal/112-knots.md has the figures.
 package unwind
 
-import "korvane.example/korvane/internal/base/parallel"
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
+)
 
 // A Delivery moves a quantity between two of a knot's accounts, which are numbered from zero.
 type Delivery struct {
 	From, To       uint32
 	Quantity, Cash int64
-	// Position is the caller's name for it. A higher one is newer.
+	// Position is the caller's name for it.
 	Position uint32
 	// Out says that it is left out.
 	Out bool
@@ -27,82 +37,119 @@ type Knot struct {
 	// Steps is the work so far. A step is about the time that it takes to weigh one obligation.
 	Steps int64
 
-	held, levels []int64 // by account
-	paths        []path
-	// starting lists, for each account, the paths that begin there, from the cheapest for a unit.
-	starting [][]*path
+	accounts []account
+	trails   []trail // the largest quantities first
 }
 
-// A path is deliveries of one quantity, each from the account that the one before it credits. It settles whole or not at all.
-type path struct {
-	deliveries      []uint32
-	from, to        uint32
-	quantity, value int64
-	out             bool
+// An account has the sums of all its deliveries, whatever is left out.
+type account struct {
+	held, sold, bought int64
+	deliveries         int
 }
 
-// leastShared is how many deliveries one core takes at least.
-const leastShared = 1 << 13
+// A trail is the indexes of deliveries of one quantity, each from the account that the one before it credits.
+type trail struct {
+	deliveries []uint32
+	ring       bool
+}
+
+const (
+	// leastShared is how many deliveries one core takes at least.
+	leastShared = 1 << 13
+	// looksPerStep is how many deliveries can be passed over in the time of a step.
+	looksPerStep = 16
+)
+
+// dealerSizes says how many deliveries make an account a dealer, in one try after another. A try fails if some dealer cannot make up its amount.
+var dealerSizes = []int{12, 32, 128, 1024}
 
 // Untie makes the choice. It takes what each account holds, and deliveries that are grouped by seller, each one's newest first.
 // No quantity may be zero. The quantities and the holdings must add up to less than 2^62, and so must the cash.
 func Untie(deliveries []Delivery, held []int64) *Knot {
-	k := &Knot{held: held, levels: append([]int64(nil), held...)}
+	k := &Knot{accounts: make([]account, len(held))}
+	for i, amount := range held {
+		k.accounts[i].held = amount
+	}
 	for i := range deliveries {
 		d := &deliveries[i]
-		k.levels[d.From] -= d.Quantity
-		k.levels[d.To] += d.Quantity
+		from, to := &k.accounts[d.From], &k.accounts[d.To]
+		from.sold += d.Quantity
+		from.deliveries++
+		to.bought += d.Quantity
+		to.deliveries++
 	}
+	k.findTrails(deliveries)
+
+	best := k.cut(0)
+	best.mend()
+	best.putBack()
+	for _, size := range dealerSizes {
+		c := k.cut(size)
+		if len(c.dealers) < 2 {
+			break
+		}
+		if fits := c.deal(); fits {
+			c.putBack()
+			if c.lost < best.lost {
+				best = c
+			}
+			break
+		}
+	}
+	best.adopt()
+	return k
+}
+
+// findTrails takes the classes in parts that run side by side.
+func (k *Knot) findTrails(deliveries []Delivery) {
 	var starts []int
 	k.Deliveries, starts = byQuantity(deliveries)
-
 	firsts := []int{0}
 	for class, start := range starts {
 		if start-starts[firsts[len(firsts)-1]] >= leastShared || class == len(starts)-1 {
 			firsts = append(firsts, class)
 		}
 	}
-	finders := make([]finder, len(firsts)-1)
+	finders, stock := make([]finder, len(firsts)-1), make([]uint32, len(deliveries))
 	parallel.GuardedEach(len(finders), func(part int) {
-		f := &finders[part]
-		*f = finder{Knot: k, local: make([]int32, len(held))}
+		f := finder{Knot: k, local: make([]int32, len(k.accounts)), stock: stock[starts[firsts[part]]:][:0]}
 		for class := firsts[part]; class < firsts[part+1]; class++ {
 			f.find(starts[class], starts[class+1])
 		}
+		finders[part] = f
 	})
 	for i := range finders {
-		k.paths = append(k.paths, finders[i].found...)
+		k.trails = append(k.trails, finders[i].found...)
 		k.Steps += finders[i].looks / looksPerStep
 	}
-	k.Steps += int64(len(deliveries) + len(held))
-	k.choose()
-	return k
+	k.Steps += int64(len(deliveries) + len(k.accounts))
 }
 
-// looksPerStep is how many deliveries can be passed over in the time of a step.
-const looksPerStep = 16
-
-// byQuantity brings the deliveries of each quantity together, in the order that they had. It says where each class begins, and the last ends.
+// byQuantity sorts deliveries from the largest, and otherwise keeps their order. It says where each class begins, and the last ends.
 func byQuantity(deliveries []Delivery) (sorted []Delivery, starts []int) {
 	numbers, classes := map[int64]uint32{}, make([]uint32, len(deliveries))
-	starts = []int{0, 0}
+	var counts []int
 	for i := range deliveries {
 		class, known := numbers[deliveries[i].Quantity]
 		if !known {
 			class = uint32(len(numbers))
 			numbers[deliveries[i].Quantity] = class
-			starts = append(starts, 0)
+			counts = append(counts, 0)
 		}
 		classes[i] = class
-		starts[class+2]++
+		counts[class]++
 	}
-	for i := 1; i < len(starts); i++ {
-		starts[i] += starts[i-1]
+	starts = []int{0}
+	next := make([]int, len(counts))
+	for _, quantity := range slices.SortedFunc(maps.Keys(numbers), func(a, b int64) int { return cmp.Compare(b, a) }) {
+		class := numbers[quantity]
+		next[class] = starts[len(starts)-1]
+		starts = append(starts, next[class]+counts[class])
 	}
 	sorted = make([]Delivery, len(deliveries))
 	for i, class := range classes {
-		sorted[starts[class+1]] = deliveries[i]
-		starts[class+1]++
+		sorted[next[class]] = deliveries[i]
+		next[class]++
 	}
-	return sorted, starts[:len(starts)-1]
+	return sorted, starts
 }

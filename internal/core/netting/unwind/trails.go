@@ -5,19 +5,19 @@ import "slices"
 // reaches are the longest paths that each pass may take, so that no long path takes the deliveries of a short one.
 var reaches = []int32{1, 2, 3, 4, 6, 9, 14, 32, 1 << 30, 1 << 30}
 
-// A finder finds the paths of one class after another. It numbers each class's accounts and deliveries afresh, to keep them in the cache.
+// A finder finds the trails of one class after another. It numbers each class's accounts and deliveries afresh, to keep them in the cache.
 type finder struct {
 	*Knot
-	found []path
+	found []trail
 	looks int64
 
 	first int     // the index of the class's first delivery
 	local []int32 // by account: its node plus one, or zero
 	nodes []node
 	arcs  []arc
-	// arriving has the arcs by their ends. queue and trail are used again and again.
-	arriving, queue, trail []int32
-	// stock is where the paths keep their deliveries.
+	// arriving has the arcs by their ends. queue and route are used again and again.
+	arriving, queue, route []int32
+	// stock is where the trails keep their deliveries.
 	stock []uint32
 }
 
@@ -27,7 +27,7 @@ type node struct {
 	excess int32
 	// Its arcs are from first up to end, and next is the one to try. Those that arrive are from firstIn up to endIn.
 	first, end, next, firstIn, endIn int32
-	// distance is to the nearest node that buys more than it sells, or -1. During a walk it is the node's place on the trail.
+	// distance is to the nearest node that buys more than it sells, or -1. During a walk it is the node's place on the route.
 	distance int32
 }
 
@@ -81,21 +81,22 @@ func (f *finder) load(start, end int) {
 	f.looks += 2 * int64(len(f.arcs))
 }
 
-// find takes paths out of a class until every account sells as many as it buys.
+// find takes paths out of a class until every account sells as many as it buys, and then rings.
 func (f *finder) find(start, end int) {
 	f.load(start, end)
 	for _, reach := range reaches {
 		if !slices.ContainsFunc(f.nodes, func(n node) bool { return n.excess > 0 }) {
-			return
+			break
 		}
 		f.measure(reach)
 		for _, n := range f.queue {
 			for f.nodes[n].excess > 0 && f.descend(n) {
-				f.takePath(f.trail)
+				f.takePath(f.route)
 			}
 		}
 	}
-	f.walkAll(func(n *node) bool { return n.excess > 0 }, func([]int32) {})
+	f.walkAll(func(n *node) bool { return n.excess > 0 })
+	f.walkAll(func(*node) bool { return true })
 }
 
 // measure gives distances to the nodes that are within reach, and lists those in the queue, the nearest first.
@@ -124,52 +125,51 @@ func (f *finder) measure(reach int32) {
 
 // descend looks for a trail on which each step comes nearer to a node that still buys more than it sells.
 func (f *finder) descend(at int32) (found bool) {
-	f.trail = f.trail[:0]
+	f.route = f.route[:0]
 	for f.nodes[at].excess >= 0 {
 		n := &f.nodes[at]
 		for n.next < n.end && (n.distance == 0 || f.arcs[n.next].taken || f.nodes[f.arcs[n.next].to].distance != n.distance-1) {
 			n.next++
 		}
 		if n.next < n.end {
-			f.trail = append(f.trail, n.next)
+			f.route = append(f.route, n.next)
 			at = f.arcs[n.next].to
 			continue
 		}
 		n.distance = -2 // No trail leads on from here.
-		if len(f.trail) == 0 {
+		if len(f.route) == 0 {
 			return false
 		}
-		at = f.arcs[f.trail[len(f.trail)-1]].from
-		f.trail = f.trail[:len(f.trail)-1]
+		at = f.arcs[f.route[len(f.route)-1]].from
+		f.route = f.route[:len(f.route)-1]
 	}
 	return true
 }
 
-// walkAll follows any arcs that are left, from the nodes that are wanted. It takes the paths that it finds, and hands over the rings.
-// A walk can end only at a node that buys more than it sells, or where it began.
-func (f *finder) walkAll(wanted func(*node) bool, ring func([]int32)) {
+// walkAll follows any arcs that are left, from the nodes that are wanted. A walk can end only at a node that buys more than it sells, or where it began.
+func (f *finder) walkAll(wanted func(*node) bool) {
 	for i := range f.nodes {
 		f.nodes[i].next = f.nodes[i].first
 		f.nodes[i].distance = -1
 	}
 	for start := range int32(len(f.nodes)) {
-		f.trail = f.trail[:0]
-		for at := start; len(f.trail) > 0 || wanted(&f.nodes[start]) && f.nodes[start].next < f.nodes[start].end; {
+		f.route = f.route[:0]
+		for at := start; len(f.route) > 0 || wanted(&f.nodes[start]) && f.nodes[start].next < f.nodes[start].end; {
 			n := &f.nodes[at]
 			switch {
 			case n.distance >= 0:
 				from := n.distance
-				ring(f.trail[from:])
+				f.take(f.route[from:], true)
 				f.leave(from)
 			case n.excess < 0:
-				f.takePath(f.trail)
+				f.takePath(f.route)
 				f.leave(0)
 				at = start
 			case f.arcs[n.next].taken:
 				n.next++
 			default:
-				n.distance = int32(len(f.trail))
-				f.trail = append(f.trail, n.next)
+				n.distance = int32(len(f.route))
+				f.route = append(f.route, n.next)
 				at = f.arcs[n.next].to
 				n.next++
 			}
@@ -180,36 +180,23 @@ func (f *finder) walkAll(wanted func(*node) bool, ring func([]int32)) {
 
 // leave cuts the trail back to a length.
 func (f *finder) leave(length int32) {
-	for _, index := range f.trail[length:] {
+	for _, index := range f.route[length:] {
 		f.nodes[f.arcs[index].from].distance = -1
 	}
-	f.trail = f.trail[:length]
+	f.route = f.route[:length]
 }
 
-// takePath sets a trail apart. It is cut at each account that could do without a delivery, or make one from what it holds.
-func (f *finder) takePath(trail []int32) {
-	f.nodes[f.arcs[trail[0]].from].excess--
-	f.nodes[f.arcs[trail[len(trail)-1]].to].excess++
-	begun := 0
-	for i, index := range trail {
+func (f *finder) takePath(arcs []int32) {
+	f.nodes[f.arcs[arcs[0]].from].excess--
+	f.nodes[f.arcs[arcs[len(arcs)-1]].to].excess++
+	f.take(arcs, false)
+}
+
+func (f *finder) take(arcs []int32, ring bool) {
+	begun := len(f.stock)
+	for _, index := range arcs {
 		f.arcs[index].taken = true
-		if d := &f.Deliveries[f.first+int(index)]; i == len(trail)-1 || max(f.held[d.To], f.levels[d.To]) >= d.Quantity {
-			f.add(trail[begun : i+1])
-			begun = i + 1
-		}
-	}
-}
-
-func (f *finder) add(trail []int32) {
-	first := &f.Deliveries[f.first+int(trail[0])]
-	p, begun := path{from: first.From, quantity: first.Quantity}, len(f.stock)
-	for _, index := range trail {
-		d := &f.Deliveries[f.first+int(index)]
 		f.stock = append(f.stock, uint32(f.first)+uint32(index))
-		p.value += d.Cash
-		p.to = d.To
 	}
-	p.deliveries = f.stock[begun:]
-	f.found = append(f.found, p)
-	f.looks += 4 * int64(len(trail))
+	f.found = append(f.found, trail{deliveries: f.stock[begun:], ring: ring})
 }
