@@ -21,6 +21,7 @@ func (c *choice) deal() (fits bool) {
 		c.ranks[node] = int32(i + 1)
 	}
 	c.mend()
+	c.flow()
 	for round := 0; c.pool() < 0; round++ {
 		if round == gatheringRounds {
 			return false
