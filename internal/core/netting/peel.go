@@ -56,6 +56,8 @@ type peelWorker struct {
 	touched     []uint32
 	becameShort []shortAccount
 	work        int
+	// spared is by securities account: what a purse has taken from it in this half, of tied obligations.
+	spared map[uint32]int64
 }
 
 // A turn has an account take out debits until its level is at least a target, and then some more.
@@ -187,6 +189,7 @@ func (p *peeler) passOn(side, number int) {
 	w := &p.workers[side][number]
 	p.lastWork += w.work
 	w.work = 0
+	clear(w.spared)
 	if len(w.turns) > 0 {
 		p.active[side] |= 1 << number
 	}
@@ -339,7 +342,7 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 		own.next = packed.older[side]
 		w.work++
 		p.unpack(packed, &o)
-		if side == payment && !t.cornered && p.isTied(&o) || !p.out.addShared(position) {
+		if side == payment && !t.cornered && p.isTied(&o) && !p.spares(w, position, &o) || !p.out.addShared(position) {
 			continue
 		}
 		if enough {
@@ -358,6 +361,19 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 		p.undeliver(w, t.number, &o)
 	}
 	return false
+}
+
+// spares reports whether the buyer of a tied obligation that is kept can do without the securities, which a purse then counts as gone.
+func (p *peeler) spares(w *peelWorker, position uint32, o *Obligation) bool {
+	number := p.assets[o.Security].number(o.Buyer)
+	if !p.has(number, o.Quantity) || p.standings[number].level.Capped()-o.Quantity < w.spared[number] || p.out.hasShared(position) {
+		return false
+	}
+	if w.spared == nil {
+		w.spared = map[uint32]int64{}
+	}
+	w.spared[number] += o.Quantity
+	return true
 }
 
 // undeliver gives an obligation's securities back to the seller's account, which has this number.

@@ -113,6 +113,9 @@ func (b bitmap) has(i uint32) bool { return b[i/64]>>(i%64)&1 != 0 }
 func (b bitmap) add(i uint32)      { b[i/64] |= 1 << (i % 64) }
 func (b bitmap) remove(i uint32)   { b[i/64] &^= 1 << (i % 64) }
 
+// hasShared is has, while other cores may add.
+func (b bitmap) hasShared(i uint32) bool { return atomic.LoadUint64(&b[i/64])>>(i%64)&1 != 0 }
+
 // addShared is add for cores that share the bitmap. It reports whether the number is new to the set.
 func (b bitmap) addShared(i uint32) bool {
 	bit := uint64(1) << (i % 64)

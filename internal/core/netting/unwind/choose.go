@@ -34,6 +34,8 @@ type stretch struct {
 	from, to             uint32
 	trail, first, length uint32
 	out                  bool
+	// pinned says that the work at hand has just flipped it, and must not flip it back.
+	pinned bool
 }
 
 // lists has the indexes of some stretches for each node.
@@ -83,9 +85,6 @@ func (k *Knot) cut(dealerSize int) *choice {
 		}
 	}
 	k.Steps += int64(len(k.accounts))
-	if dealerSize > 0 && len(c.dealers) < 2 {
-		return c
-	}
 	var unsorted []stretch
 	if dealerSize > 0 {
 		unsorted = make([]stretch, 0, len(k.Deliveries))

@@ -15,6 +15,7 @@ package unwind
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
@@ -61,7 +62,7 @@ const (
 )
 
 // dealerSizes says how many deliveries make an account a dealer, in one try after another. A try fails if some dealer cannot make up its amount.
-var dealerSizes = []int{12, 32, 128, 1024}
+var dealerSizes = []int{12, 32, 128, math.MaxInt}
 
 // Untie makes the choice. It takes what each account holds, and deliveries that are grouped by seller, each one's newest first.
 // No quantity may be zero. The quantities and the holdings must add up to less than 2^62, and so must the cash.
@@ -83,13 +84,12 @@ func Untie(deliveries []Delivery, held []int64) *Knot {
 	best := k.cut(0)
 	best.mend()
 	best.putBack()
+	best.improve()
 	for _, size := range dealerSizes {
 		c := k.cut(size)
-		if len(c.dealers) < 2 {
-			break
-		}
 		if fits := c.deal(); fits {
 			c.putBack()
+			c.improve()
 			if c.lost < best.lost {
 				best = c
 			}
