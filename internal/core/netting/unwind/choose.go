@@ -9,8 +9,6 @@ const (
 	puttingRounds = 6
 	// longStretch is the length from which stretches are not told apart.
 	longStretch = 64
-	// A dealer deals in the quantities up to a part in dealtPart of its sales or its purchases. In larger ones it is like any other account.
-	dealtPart = 6
 )
 
 // A choice is one way of cutting a knot's trails, and of choosing among the stretches.
@@ -34,8 +32,6 @@ type stretch struct {
 	from, to             uint32
 	trail, first, length uint32
 	out                  bool
-	// pinned says that the work at hand has just flipped it, and must not flip it back.
-	pinned bool
 }
 
 // lists has the indexes of some stretches for each node.
@@ -75,7 +71,7 @@ func (k *Knot) cut(dealerSize int) *choice {
 	spared := make([]int64, len(k.accounts))
 	for i, a := range k.accounts {
 		if dealerSize > 0 && a.deliveries >= dealerSize {
-			c.dealt[i] = max(a.sold, a.bought) / dealtPart
+			c.dealt[i] = a.dealt
 			c.dealers = append(c.dealers, uint32(2*i+1))
 			c.held[2*i+1] = a.held
 			spared[i] = c.dealt[i]

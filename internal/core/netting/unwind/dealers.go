@@ -82,7 +82,7 @@ func (c *choice) gather(round int) {
 				switch {
 				case s.out || deals(s.to) || spare <= 0:
 				case direct && s.quantity > -c.levels[s.from]:
-				case round == 0 && (s.quantity > lack || !deals(s.from)):
+				case round == 0 && !deals(s.from) || s.quantity>>(round*(round+1)/2) > lack:
 				case s.quantity <= spare || round >= gatheringRounds/3 && spare > c.held[s.to]:
 					c.flip(s)
 					lack -= min(spare, s.quantity)

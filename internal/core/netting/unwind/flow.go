@@ -20,6 +20,8 @@ type slope struct {
 	rooms []int64
 	// order has the dealers that have a distance, from the nearest.
 	order []uint32
+	// mostOvershot is the largest stretch that a dealer may leave out for a smaller lack.
+	mostOvershot int64
 }
 
 // flow has the dealers pass their lacks on, by the shortest ways, to whoever has something to spare. What is left is mostly too small for any stretch.
@@ -30,19 +32,19 @@ func (c *choice) flow() {
 	}
 	s := slope{choice: c, distances: make([]int32, len(c.levels)), rooms: make([]int64, len(c.levels))}
 	lack := c.lack()
-	least, overshoots := lack/flowPart, false
+	least := lack / flowPart
 	for round := 0; round < flowRounds && lack > 0; round++ {
 		s.measure()
 		for i := len(s.order) - 1; i >= 0; i-- {
-			s.push(s.order[i], overshoots)
+			s.push(s.order[i])
 		}
 		before := lack
 		lack = c.lack()
-		if !overshoots && (lack <= least || round > 0 && before-lack <= least) {
+		if lack <= least || round > 0 && before-lack <= least {
 			if lack > holdings/amplePart {
 				return
 			}
-			overshoots = true
+			s.mostOvershot = min(holdings, 2*max(lack, s.mostOvershot))
 		}
 	}
 }
@@ -116,7 +118,7 @@ func (s *slope) findRoom(node uint32) {
 }
 
 // push has a short dealer leave out stretches that lead down the slope.
-func (s *slope) push(node uint32, overshoots bool) {
+func (s *slope) push(node uint32) {
 	var last *stretch
 	for _, index := range s.from.of(node) {
 		if s.levels[node] >= 0 {
@@ -131,7 +133,7 @@ func (s *slope) push(node uint32, overshoots bool) {
 			last = t
 		}
 	}
-	if overshoots && last != nil && s.levels[node] < 0 && s.beyond(last) <= s.distances[node] {
+	if last != nil && s.levels[node] < 0 && last.quantity <= s.mostOvershot && s.beyond(last) <= s.distances[node] {
 		s.flip(last)
 	}
 	s.look(len(s.from.of(node)))

@@ -46,6 +46,8 @@ type Knot struct {
 type account struct {
 	held, sold, bought int64
 	deliveries         int
+	// dealt is the largest quantity that it deals in, if it is a dealer. In larger ones it is like any other account.
+	dealt int64
 }
 
 // A trail is the indexes of deliveries of one quantity, each from the account that the one before it credits.
@@ -59,6 +61,8 @@ const (
 	leastShared = 1 << 13
 	// looksPerStep is how many deliveries can be passed over in the time of a step.
 	looksPerStep = 16
+	// A delivery is outsized for an account if it has over a part in dealtPart of its sales, and of its purchases.
+	dealtPart = 6
 )
 
 // dealerSizes says how many deliveries make an account a dealer, in one try after another. A try fails if some dealer cannot make up its amount.
@@ -80,16 +84,15 @@ func Untie(deliveries []Delivery, held []int64) *Knot {
 		to.deliveries++
 	}
 	k.findTrails(deliveries)
+	k.sizeUp()
 
 	best := k.cut(0)
 	best.mend()
 	best.putBack()
-	best.improve()
 	for _, size := range dealerSizes {
 		c := k.cut(size)
 		if fits := c.deal(); fits {
 			c.putBack()
-			c.improve()
 			if c.lost < best.lost {
 				best = c
 			}
@@ -98,6 +101,31 @@ func Untie(deliveries []Delivery, held []int64) *Knot {
 	}
 	best.adopt()
 	return k
+}
+
+// sizeUp finds what each account deals in. Its other deliveries could not make up for an outsized one,
+// so those are kept apart, unless they are in fact balanced by the others or by what it holds.
+func (k *Knot) sizeUp() {
+	for i := range k.accounts {
+		a := &k.accounts[i]
+		a.dealt = max(a.sold, a.bought) / dealtPart
+	}
+	outsized := make([]int64, len(k.accounts))
+	for i := range k.Deliveries {
+		d := &k.Deliveries[i]
+		if d.Quantity > k.accounts[d.From].dealt {
+			outsized[d.From] -= d.Quantity
+		}
+		if d.Quantity > k.accounts[d.To].dealt {
+			outsized[d.To] += d.Quantity
+		}
+	}
+	for i, net := range outsized {
+		a := &k.accounts[i]
+		if level := a.held + a.bought - a.sold; net < 0 && level > net/2 || net > 0 && level < net/2 {
+			a.dealt = math.MaxInt64
+		}
+	}
 }
 
 // findTrails takes the classes in parts that run side by side.
