@@ -73,20 +73,19 @@ func (f *fitting) contest() (complete bool) {
 	}
 	f.heedStop()
 	fit := search.Open(obligations).Fit(search.Request{
-		Rule:         ByObligation,
-		Effort:       f.Effort,
-		Priced:       f.priceable(),
-		Funds:        level,
-		Marks:        slices.Repeat([]search.Mark{search.Carried}, carried),
-		Steps:        searchSteps,
-		Crowded:      crowded,
-		Others:       f.size - count,
-		Purchases:    purchases,
-		Rough:        true,
-		Bounded:      f.Bounded,
-		Thrifty:      f.Thrifty,
-		LargestFirst: f.Prompt,
-		Stop:         f.stopper(),
+		Rule:      ByObligation,
+		Effort:    f.Effort,
+		Priced:    f.priceable(),
+		Funds:     level,
+		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
+		Steps:     searchSteps,
+		Crowded:   crowded,
+		Others:    f.size - count,
+		Purchases: purchases,
+		Rough:     true,
+		Bounded:   f.Bounded,
+		Thrifty:   f.Thrifty,
+		Stop:      f.stopper(),
 	})
 	f.gaveUp = fit.Unsearched
 	f.panics = fit.Panic

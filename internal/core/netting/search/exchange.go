@@ -1,7 +1,6 @@
 package search
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
@@ -14,8 +13,6 @@ const (
 	// kept. So locks wait only while the search is paying.
 	maxExchangeSteps = 4
 	stepsPerGain     = 3000
-	// largestShare is the steps, for each entry, of the exchanges for the largest.
-	largestShare = 4
 )
 
 // An exchanger tries exchanges one after another.
@@ -63,25 +60,6 @@ func (s *solver) exchange() {
 			t.spent += s.weighed - began
 			t.wasted = max(0, t.wasted+s.weighed-began-earned)
 			tabs[pair] = t
-		}
-	}
-}
-
-// exchangeLargest tries the most valuable of the entries that are out, from the largest down. Where an account lacks a little,
-// the auction often leaves out one large delivery in place of a few small ones, and exchanges by age seldom come so far.
-func (s *solver) exchangeLargest() {
-	least := s.value.Capped() / int64(len(s.entries))
-	large := slices.DeleteFunc(slices.Clone(s.excluded()), func(i int32) bool { return s.entries[i].value() < least || s.hopeless(i) })
-	slices.SortStableFunc(large, func(i, j int32) int { return cmp.Compare(s.entries[j].value(), s.entries[i].value()) })
-	s.sort(len(large))
-	x := exchanger{solver: s, inChain: make([]bool, len(s.entries))}
-	x.share = min(s.limit, s.steps()+leastSteps+largestShare*int64(min(len(s.entries), largeBook)))
-	for _, i := range large {
-		if s.steps() >= x.share {
-			return
-		}
-		if s.out[i] {
-			x.try(i)
 		}
 	}
 }

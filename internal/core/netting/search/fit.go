@@ -76,8 +76,6 @@ type Request struct {
 	Crowded bool
 	// Others counts the cycle's obligations that are not in the book. The quick search gets time for those too, before the priced one takes over.
 	Others int
-	// LargestFirst has the quick search make exchanges for the most valuable obligations, before those by age. Version 4 does so in a large book.
-	LargestFirst bool
 	// Stop, unless it is nil, has the search give itself up once it is set, as it does after a panic.
 	Stop *atomic.Bool
 }

@@ -15,7 +15,7 @@ func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 	s := newSolver(d)
 	s.limit = cmp.Or(request.Steps, math.MaxInt64)
 	s.rough = request.Rough && len(s.entries) > largeBook
-	p := problem{short: short, contested: s.contested(short), largestFirst: request.LargestFirst}
+	p := problem{short: short, contested: s.contested(short)}
 	p.least = d.findFloor(short, &s.meter)
 	p.turnover, p.buyers = s.turnover(request.Purchases)
 	if request.Priced && request.Effort == Deep {
@@ -43,7 +43,6 @@ type problem struct {
 	least            floor
 	turnover         int64
 	buyers           int
-	largestFirst     bool
 }
 
 // choose makes the quick search, and then the deep one if that is promising. It returns a true bound on what is lost.
@@ -71,9 +70,6 @@ func (s *solver) chooseQuickly(p *problem) (isBest bool) {
 	s.putBack()
 	s.closeRings()
 	if s.gap(p.least) > p.turnover/negligible {
-		if p.largestFirst {
-			s.exchangeLargest()
-		}
 		s.exchange()
 	}
 	return s.solve(p.contested)
