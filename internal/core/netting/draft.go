@@ -156,8 +156,8 @@ func newDraft(b largeBook, request Request) *draft {
 		f.touched.add(number)
 	}
 	short, _ := d.survey()
-	short, _ = f.untie(short, nil, f.length)
-	newPeeler(f).peel(short)
+	short = f.untie(short, nil, f.length)
+	d.peelWhole(short)
 	if !f.contest() && !f.gaveUp {
 		d.sweep()
 	}
@@ -234,7 +234,7 @@ func (d *draft) repair(b largeBook, request Request) bool {
 		d.aside.remove(position)
 	}
 	waiting := slices.Clone(d.aside)
-	short, _ = d.untie(short, risen, d.length-d.fitted)
+	short = d.untie(short, risen, d.length-d.fitted)
 	p := newPeeler(d.fitting)
 	p.firm = link(d.fitted)
 	p.rewound = newBitmap(d.count)
@@ -242,7 +242,7 @@ func (d *draft) repair(b largeBook, request Request) bool {
 	if d.overrun() {
 		return false
 	}
-	d.widen(short)
+	d.widen(append(short, p.overshot...))
 	d.eachEntry(d.out.without(waiting), d.touched.addAll)
 	reopened := d.reopen(risen, waiting)
 	if d.overrun() {
@@ -259,28 +259,37 @@ func (d *draft) repair(b largeBook, request Request) bool {
 	return true
 }
 
+// peelWhole is the peel of a book that has no earlier choice.
+func (r *waitingRoom) peelWhole(short []shortAccount) {
+	p := newPeeler(r.fitting)
+	p.peel(short)
+	if len(p.overshot) > 0 && !r.WithoutSearch && !r.overrun() {
+		r.widen(p.overshot)
+	}
+}
+
 // widen opens some older debits of accounts that were short, so that the search has a choice. It takes only those that their
 // receivers can do without, since in a book with nothing to spare each other one would open two more.
-func (d *draft) widen(short []shortAccount) {
+func (r *waitingRoom) widen(short []shortAccount) {
 	parts := make([][]uint32, len(short)/overlap+1)
 	parallel.GuardedStretches(len(short), overlap, func(start, end int) {
 		var positions []uint32
 		for _, a := range short[start:end] {
-			next := d.standings[a.number].next
+			next := r.standings[a.number].next
 			for looked := 0; next != 0 && looked < marginDebits; looked++ {
-				if !d.out.has(next - 1) {
+				if !r.out.has(next - 1) {
 					positions = append(positions, next-1)
 				}
-				next = d.at(next - 1).older[d.side(a.number)]
+				next = r.at(next - 1).older[r.side(a.number)]
 			}
 		}
 		parts[start/overlap] = positions
 	})
-	d.steps += int64(len(short))
-	d.eachEntry(parallel.Concat(parts), func(e *entry) {
+	r.steps += int64(len(short))
+	r.eachEntry(parallel.Concat(parts), func(e *entry) {
 		cash, securities := e.transfers[payment], e.transfers[delivery]
-		if !d.out.has(e.position) && d.has(cash.to, cash.amount) && d.has(securities.to, securities.amount) {
-			d.leaveOut(e)
+		if !r.out.has(e.position) && r.has(cash.to, cash.amount) && r.has(securities.to, securities.amount) {
+			r.leaveOut(e)
 		}
 	})
 }

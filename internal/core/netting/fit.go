@@ -38,7 +38,9 @@ type fitting struct {
 	// shortAtFirst and wanting are sets of accounts' numbers.
 	shortAtFirst, wanting bitmap
 	// tied says, by asset, whether it is a knot whose deliveries have been chosen (knots.go).
-	tied []bool
+	// unwound has the deliveries that were left out there.
+	tied    []bool
+	unwound bitmap
 	// touched is nil except in a draft.
 	touched *accountSet
 }
@@ -98,15 +100,15 @@ func (f *fitting) spenders() (members []protocol.Member) {
 func (f *fitting) isUrgent(position uint32) bool { return f.urgent != nil && f.urgent.has(position) }
 
 func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
-	short, unwound := f.untie(short, nil, f.length)
-	newPeeler(f).peel(short)
+	short = f.untie(short, nil, f.length)
 	room := newWaitingRoom(f)
+	room.peelWhole(short)
 	complete := !f.WithoutSearch && f.contest()
 	if f.gaveUp {
 		return nil, Sum{}
 	}
-	for _, position := range unwound {
-		f.aside.remove(position)
+	for w, word := range f.unwound {
+		f.aside[w] &^= word // They must wait like the rest.
 	}
 	if f.finished && (!f.Fairer || f.claimsEnd() == 0) {
 		return f.blame(f.lackingAccount)

@@ -14,8 +14,8 @@ import (
 // gives each knot to package unwind first. Its deliveries are then tied: the peel and the search leave them alone if they can.
 
 const (
-	// A knot has at least leastKnot deliveries. Its accounts that cannot spare a part in sparePart of their sales pass on half of all,
-	// and they hold at most heldFactor times what is lacking.
+	// A knot has at least leastKnot deliveries. Its accounts that cannot spare a part in sparePart of their sales pass on half of all, and
+	// it holds at most heldFactor times what is lacking. If it holds only half of that, as early in an auction, a part in sparePart is enough.
 	leastKnot  = 16
 	sparePart  = 16
 	heldFactor = 4
@@ -23,7 +23,7 @@ const (
 	knotRows     = 1 << 20
 	knotFactor   = 4
 	mostKnotRows = 1 << 24
-	// mostUntied bounds the sum of a knot's quantities, and that of its cash.
+	// mostUntied bounds the sum of a knot's quantities.
 	mostUntied = 1 << 60
 )
 
@@ -39,11 +39,11 @@ func (f *fitting) isTied(o *Obligation) bool {
 }
 
 // untie chooses afresh in the knots that have some short or risen accounts, given how many obligations are new.
-// It returns the accounts that are then short. What it leaves out is aside, and listed.
-func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillShort []shortAccount, left []uint32) {
+// It returns the accounts that are then short. What it leaves out is aside.
+func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillShort []shortAccount) {
 	knots := f.findKnots(short, risen, min(mostKnotRows, knotRows+knotFactor*fresh))
 	if len(knots) == 0 {
-		return short, nil
+		return short
 	}
 	parallel.GuardedEach(len(knots), func(i int) {
 		f.heedStop()
@@ -57,9 +57,10 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 		security := &f.assets[k.id]
 		for i := range k.Deliveries {
 			d := &k.Deliveries[i]
+			f.unwound.remove(d.Position)
 			if d.Out {
 				f.aside.add(d.Position)
-				left = append(left, d.Position)
+				f.unwound.add(d.Position)
 			}
 			if d.Out == f.out.has(d.Position) {
 				continue
@@ -85,7 +86,7 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 			stillShort = append(stillShort, a)
 		}
 	}
-	return stillShort, left
+	return stillShort
 }
 
 // findKnots returns the knots among the securities of some accounts, the largest first. If they have too many deliveries, the largest are left to the peel.
@@ -101,6 +102,7 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 		}
 	}
 	f.tied = extended(f.tied, len(f.assets))
+	f.unwound = f.unwound.grown(f.length)
 	for _, a := range short {
 		suspect(a.name.Asset())
 	}
@@ -161,7 +163,7 @@ func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64) {
 	}
 	passing := passed >= sold/2 && (holdings/heldFactor <= lacking || f.tied[id])
 	bare := passed >= sold/sparePart && holdings <= lacking/2
-	if !passing && !bare || !f.value.Less(search.SumOf(mostUntied)) {
+	if !passing && !bare {
 		return nil
 	}
 	return held

@@ -15,6 +15,7 @@ const (
 	// a part of its lack again, and then so many further debits.
 	marginDivisor = 2
 	marginDebits  = 16
+	overshotPart  = 3
 	// purses is how many groups the cash accounts are divided into.
 	purses = 16
 	// schedulers is how many cores may share the listing of the first turns.
@@ -39,7 +40,11 @@ type peeler struct {
 	// draining makes an account take out all its debits, and leaves the accounts that become short to the caller.
 	draining    bool
 	becameShort []shortAccount
-	lastWork    int
+	// overshot lists, from version 4, the accounts that have had to open a delivery of overshotPart times their lack. Older ones may be cheaper.
+	overshot []shortAccount
+	lastWork int
+	// cornered says, by member, that it was still short of cash when it had opened all but its tied purchases. It then opens those too.
+	cornered []bool
 	// firm is how many of the oldest obligations an account opens only if it must, because a draft has chosen among them.
 	firm link
 	// rewound is nil except in a repair. It has the accounts that have begun again from their newest debits.
@@ -52,10 +57,10 @@ type peelWorker struct {
 	// A purse lists them for each lane, and a lane has one list.
 	payments [][]uint32
 	// cash is by member: the changes that wait for the end of the half. touched lists those members.
-	cash        []Sum
-	touched     []uint32
-	becameShort []shortAccount
-	work        int
+	cash                  []Sum
+	touched               []uint32
+	becameShort, overshot []shortAccount
+	work                  int
 	// spared is by securities account: what a purse has taken from it in this half, of tied obligations.
 	spared map[uint32]int64
 }
@@ -68,12 +73,10 @@ type turn struct {
 	// ceiling is the account's funds and all its credits. It is set once the account has begun.
 	ceiling int64
 	begun   bool
-	// cornered says that the account has opened all but its tied purchases, and is still short.
-	cornered bool
 }
 
 func newPeeler(f *fitting) *peeler {
-	p := &peeler{fitting: f, lastWork: parallelRows}
+	p := &peeler{fitting: f, lastWork: parallelRows, cornered: make([]bool, f.members())}
 	p.workers[payment] = make([]peelWorker, purses)
 	p.workers[delivery] = make([]peelWorker, lanes)
 	for w := range p.workers[payment] {
@@ -195,6 +198,8 @@ func (p *peeler) passOn(side, number int) {
 	}
 	p.becameShort = append(p.becameShort, w.becameShort...)
 	w.becameShort = w.becameShort[:0]
+	p.overshot = append(p.overshot, w.overshot...)
+	w.overshot = w.overshot[:0]
 	for _, member := range w.touched {
 		level := &p.standings[member].level
 		wasShort := level.Negative()
@@ -324,8 +329,8 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 		}
 	}
 	for range turnDebits {
-		if own.next == 0 && own.level.Negative() && p.tied != nil && side == payment && !t.cornered {
-			t.cornered = true
+		if own.next == 0 && own.level.Negative() && side == payment && p.tied != nil && !p.cornered[t.number] {
+			p.cornered[t.number] = true
 			t.target = 0
 			t.more = 0
 			own.next = p.find(t.name, t.number).newest
@@ -342,7 +347,7 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 		own.next = packed.older[side]
 		w.work++
 		p.unpack(packed, &o)
-		if side == payment && !t.cornered && p.isTied(&o) && !p.spares(w, position, &o) || !p.out.addShared(position) {
+		if side == payment && !p.cornered[t.number] && p.isTied(&o) && !p.spares(w, position, &o) || !p.out.addShared(position) {
 			continue
 		}
 		if enough {
@@ -352,6 +357,9 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 			p.aside.addShared(position)
 		}
 		w.credit(o.Seller, -o.Cash)
+		if p.Prompt && t.more == 0 && side == delivery && own.level.Negative() && -own.level.Capped() < o.Quantity/overshotPart {
+			w.overshot = append(w.overshot, t.shortAccount)
+		}
 		if side == payment {
 			own.level = own.level.Plus(o.Cash)
 			w.payments[laneOf(o.Security)] = append(w.payments[laneOf(o.Security)], position)

@@ -113,7 +113,7 @@ func (d *draft) eachHopeful(number uint32, waiting bitmap, visit func(*entry)) (
 			continue
 		}
 		d.unpack(d.at(f.position), &o)
-		if d.isTied(&o) {
+		if d.isTied(&o) && d.unwound.has(f.position) {
 			continue
 		}
 		d.resolve(f.position, &o, &e)

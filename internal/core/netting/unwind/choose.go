@@ -9,6 +9,8 @@ const (
 	puttingRounds = 6
 	// longStretch is the length from which stretches are not told apart.
 	longStretch = 64
+	// mostCash is the most that one delivery counts for, so that millions add up.
+	mostCash = 1 << 37
 )
 
 // A choice is one way of cutting a knot's trails, and of choosing among the stretches.
@@ -123,7 +125,7 @@ func (c *choice) cutTrail(stretches []stretch, index uint32, spared []int64) []s
 			s = stretch{quantity: quantity, from: c.nodeOf(d.From, quantity), trail: index, first: uint32(at)}
 		}
 		s.length++
-		s.cash += d.Cash
+		s.cash += min(d.Cash, mostCash)
 		if left == 1 || quantity <= spared[d.To] {
 			s.to = c.nodeOf(d.To, quantity)
 			if s.to != s.from {

@@ -69,7 +69,7 @@ const (
 var dealerSizes = []int{12, 32, 128, math.MaxInt}
 
 // Untie makes the choice. It takes what each account holds, and deliveries that are grouped by seller, each one's newest first.
-// No quantity may be zero. The quantities and the holdings must add up to less than 2^62, and so must the cash.
+// No quantity may be zero. The quantities must add up to less than 2^60, and so must the holdings, and there may be 2^24 deliveries.
 func Untie(deliveries []Delivery, held []int64) *Knot {
 	k := &Knot{accounts: make([]account, len(held))}
 	for i, amount := range held {
