@@ -19,6 +19,8 @@ const (
 	leastKnot  = 16
 	sparePart  = 16
 	heldFactor = 4
+	// Whatever it holds, it is a knot if three quarters is passed on by accounts that hold nothing, and keep at most a part in brokerPart.
+	brokerPart = 64
 	// A repair unties knots of at most knotRows deliveries, and knotFactor more for each obligation that is new to it. No fit unties over mostKnotRows.
 	knotRows     = 1 << 20
 	knotFactor   = 4
@@ -145,7 +147,7 @@ func (as *accounts) assetAt(number uint32) protocol.Asset {
 func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64) {
 	security := &f.assets[id]
 	held = make([]int64, len(security.accounts))
-	var sold, passed, lacking, holdings int64
+	var sold, passed, brokered, lacking, holdings int64
 	for index := range security.accounts {
 		a := &security.accounts[index]
 		sales := a.outflow.Capped()
@@ -157,13 +159,16 @@ func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64) {
 		if balance < sales/sparePart {
 			passed += sales + min(0, a.net.Capped())
 		}
+		if held[index] == 0 && balance <= sales/brokerPart {
+			brokered += sales + min(0, balance)
+		}
 		sold += sales
 		holdings += held[index]
 		lacking -= min(0, balance)
 	}
 	passing := passed >= sold/2 && (holdings/heldFactor <= lacking || f.tied[id])
 	bare := passed >= sold/sparePart && holdings <= lacking/2
-	if !passing && !bare {
+	if !passing && !bare && brokered < sold-sold/4 {
 		return nil
 	}
 	return held

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
 
@@ -37,7 +38,7 @@ func ringMarket(dice *rand.Rand, rows, members, securities, missing int, cashPer
 	dice.Shuffle(len(m.due), func(i, j int) { m.due[i], m.due[j] = m.due[j], m.due[i] })
 	for member := range protocol.Member(members) {
 		cash := protocol.AccountOf(member, protocol.Cash)
-		m.held[cash] = (max(0, -net[cash].Capped()) + 200*dice.Int64N(2)) * cashPercent / 100
+		m.held[cash] = (max(0, -net[cash].Capped()) + 1 + 200*dice.Int64N(2)) * cashPercent / 100
 	}
 	return m
 }
@@ -64,10 +65,11 @@ func TestKnotsKeepEveryPromise(t *testing.T) {
 }
 
 func TestOpenRingsTakeFewStepsAndSettleNoLess(t *testing.T) {
-	m := ringMarket(rand.New(rand.NewPCG(1, 0)), 20_000, 200, 8, 10, 1e5)
+	m := ringMarket(rand.New(rand.NewPCG(1, 0)), 20_000, 200, 8, 10, 1e8)
 	fit := func(prompt bool) Fit {
 		request := m.request(ByObligation)
 		request.Priced, request.Fairer, request.Bounded, request.Prompt = true, true, true, prompt
+		request.Effort = search.Deep
 		limits := DefaultLimits()
 		limits.Small = 1000
 		return m.open(limits).Fit(request)
