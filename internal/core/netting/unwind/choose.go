@@ -245,3 +245,6 @@ func (c *choice) putBack() {
 		c.look(before)
 	}
 }
+
+// beside returns the node at a stretch's other end.
+func (s *stretch) beside(node uint32) uint32 { return s.from ^ s.to ^ node }

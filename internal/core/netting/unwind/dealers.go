@@ -36,18 +36,20 @@ func (c *choice) deal() (fits bool) {
 	}
 	c.look(len(c.stretches))
 
-	// Each dealer in turn evens out with those that are busier, and leaves them no less than nothing together. So the busiest is not short.
+	if fits := c.relayAll(); fits {
+		return true
+	}
+
+	// Each dealer in turn evens out with those that are busier, and leaves them no less than nothing together. If all can, the busiest is not short.
 	pool := c.pool()
 	for _, node := range c.dealers {
 		if c.levels[node] < 0 {
 			pool += c.shedOnOthers(node)
 		}
-		if !c.even(node, pool) {
-			return false
-		}
+		c.even(node, max(0, pool))
 		pool -= c.levels[node]
 	}
-	return true
+	return c.relayAll()
 }
 
 // pool returns what the dealers have together.
@@ -93,10 +95,10 @@ func (c *choice) gather(round int) {
 	}
 }
 
-// even brings a dealer's level to between zero and the most, by stretches that it shares with busier ones.
-func (c *choice) even(node uint32, most int64) (done bool) {
+// even brings a dealer's level to between zero and the most, by stretches that it shares with busier ones, or as near as it can.
+func (c *choice) even(node uint32, most int64) {
 	if c.levels[node] >= 0 && c.levels[node] <= most {
-		return true
+		return
 	}
 	var shared []*stretch
 	for _, list := range [...][]uint32{c.from.of(node), c.to.of(node)} {
@@ -111,11 +113,12 @@ func (c *choice) even(node uint32, most int64) (done bool) {
 	for try := range evenTries {
 		e.approach()
 		if e.gap() == 0 || e.finish() {
-			return true
+			return
 		}
-		e.overshoot(try)
+		if try < evenTries-1 {
+			e.overshoot(try)
+		}
 	}
-	return false
 }
 
 // An evener is one call of even.
@@ -150,7 +153,8 @@ func cost(s *stretch) int64 {
 func (e *evener) approach() {
 	for pass := 0; pass < 3 && e.gap() != 0; pass++ {
 		for _, s := range e.shared {
-			gap, effect, other := e.gap(), e.effect(s), e.levels[s.from^s.to^e.node]
+			gap, effect := e.gap(), e.effect(s)
+			other := e.levels[s.beside(e.node)]
 			switch {
 			case gap == 0 || s == e.pinned || (gap > 0) != (effect > 0) || s.quantity > max(gap, -gap):
 			case pass == 0 && !s.out:
