@@ -36,10 +36,6 @@ func (c *choice) deal() (fits bool) {
 	}
 	c.look(len(c.stretches))
 
-	if fits := c.relayAll(); fits {
-		return true
-	}
-
 	// Each dealer in turn evens out with those that are busier, and leaves them no less than nothing together. If all can, the busiest is not short.
 	pool := c.pool()
 	for _, node := range c.dealers {

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// What is too small to flow is relayed: it goes
+// The busiest dealers may share too few stretches to even out among themselves. What they still lack is then relayed: it goes
 // along deliveries of one quantity, through any nodes, to one that can spare it. That changes no level on the way.
 
 // relayShare is how many nodes the relays may visit for each of a knot's first relayedStretches.
