@@ -1,9 +1,6 @@
 package unwind
 
-import (
-	"iter"
-	"math"
-)
+import "math"
 
 const (
 	// flowRounds bounds the rounds in which the dealers' lacks flow.
@@ -12,9 +9,7 @@ const (
 	flowPart = 64
 	// A dealer may leave out more than it lacks if the knot holds amplePart times what the dealers still lack.
 	amplePart = 8
-	// A delivery that is left out counts for stride, and a stretch that is put back for one.
-	stride = 4
-	far    = math.MaxInt32
+	far       = math.MaxInt32
 )
 
 // A slope says how far each dealer is from something to spare, counted in deliveries.
@@ -62,30 +57,17 @@ func (c *choice) lack() (sum int64) {
 	return sum
 }
 
-// ends returns the node that flipping a stretch helps, and the one that it takes from.
-func (t *stretch) ends() (helped, harmed uint32) {
-	if t.out {
-		return t.to, t.from
-	}
-	return t.from, t.to
-}
-
-// beyond returns how far a node is from something to spare, by way of flipping a stretch.
-func (s *slope) beyond(node uint32, t *stretch) int32 {
-	helped, harmed := t.ends()
-	length := stride * int32(min(t.length, longStretch))
-	if t.out {
-		length = 1
-	}
+// beyond returns how far a stretch's first node is from something to spare, by way of it.
+func (s *slope) beyond(t *stretch) int32 {
 	switch {
-	case helped != node || !deals(node):
+	case t.out || !deals(t.from):
 		return far
-	case s.levels[harmed] >= t.quantity:
-		return length
-	case s.distances[harmed] == far:
+	case s.levels[t.to] >= t.quantity:
+		return int32(min(t.length, longStretch))
+	case s.distances[t.to] == far:
 		return far
 	}
-	return length + s.distances[harmed]
+	return int32(min(t.length, longStretch)) + s.distances[t.to]
 }
 
 // measure finds the distances, with a list of nodes for each.
@@ -94,15 +76,16 @@ func (s *slope) measure() {
 		s.distances[node] = far
 		s.rooms[node] = max(0, s.levels[node])
 	}
-	var nodes [2 * stride * longStretch][]uint32
+	var nodes [2 * longStretch][]uint32
 	reach := func(to uint32) {
-		for t := range s.around(to) {
-			node := t.beside(to)
-			if distance := s.beyond(node, t); int(distance) < len(nodes) && distance < s.distances[node] {
-				s.distances[node] = distance
-				nodes[distance] = append(nodes[distance], node)
+		for _, index := range s.to.of(to) {
+			t := &s.stretches[index]
+			if distance := s.beyond(t); int(distance) < len(nodes) && distance < s.distances[t.from] {
+				s.distances[t.from] = distance
+				nodes[distance] = append(nodes[distance], t.from)
 			}
 		}
+		s.look(len(s.to.of(to)))
 	}
 	for node, level := range s.levels {
 		if level > 0 {
@@ -125,45 +108,33 @@ func (s *slope) measure() {
 // findRoom adds up the stretches that lead down from a node.
 func (s *slope) findRoom(node uint32) {
 	room := int64(0)
-	for t := range s.around(node) {
-		if s.beyond(node, t) <= s.distances[node] && t.quantity <= s.rooms[t.beside(node)] {
+	for _, index := range s.from.of(node) {
+		if t := &s.stretches[index]; s.beyond(t) <= s.distances[node] && t.quantity <= s.rooms[t.to] {
 			room += t.quantity
 		}
 	}
 	s.rooms[node] = max(0, s.levels[node]+room)
+	s.look(len(s.from.of(node)))
 }
 
 // push has a short dealer leave out stretches that lead down the slope.
 func (s *slope) push(node uint32) {
 	var last *stretch
-	for t := range s.around(node) {
+	for _, index := range s.from.of(node) {
 		if s.levels[node] >= 0 {
 			return
 		}
-		switch {
-		case s.beyond(node, t) > s.distances[node] || t.quantity > s.rooms[t.beside(node)]:
+		switch t := &s.stretches[index]; {
+		case s.beyond(t) > s.distances[node] || t.quantity > s.rooms[t.to]:
 		case t.quantity <= -s.levels[node]:
 			s.flip(t)
-			s.rooms[t.beside(node)] -= t.quantity
+			s.rooms[t.to] -= t.quantity
 		case last == nil || t.quantity < last.quantity:
 			last = t
 		}
 	}
-	if last != nil && s.levels[node] < 0 && last.quantity <= s.mostOvershot && s.beyond(node, last) <= s.distances[node] {
+	if last != nil && s.levels[node] < 0 && last.quantity <= s.mostOvershot && s.beyond(last) <= s.distances[node] {
 		s.flip(last)
 	}
-}
-
-// around lists the stretches that end at a node, and then those that begin there.
-func (c *choice) around(node uint32) iter.Seq[*stretch] {
-	return func(yield func(*stretch) bool) {
-		for _, list := range [...][]uint32{c.to.of(node), c.from.of(node)} {
-			c.look(len(list))
-			for _, index := range list {
-				if !yield(&c.stretches[index]) {
-					return
-				}
-			}
-		}
-	}
+	s.look(len(s.from.of(node)))
 }
