@@ -1,14 +1,10 @@
 package unwind
 
-import (
-"cmp"
-"math"
-"slices"
-)
+import "math"
 
 const (
 	// flowRounds bounds the rounds in which the dealers' lacks flow.
-	flowRounds = 20
+	flowRounds = 12
 	// Those end once a round has ended less than a part in flowPart of the lack that there was at first.
 	flowPart = 64
 	// A dealer may leave out more than it lacks if the knot holds amplePart times what the dealers still lack.
@@ -26,8 +22,6 @@ type slope struct {
 	order []uint32
 	// mostOvershot is the largest stretch that a dealer may leave out for a smaller lack.
 	mostOvershot int64
-	// largest is the largest stretch that counts. A way along large ones is of no use to a small lack.
-	largest int64
 }
 
 // flow has the dealers pass their lacks on, by the shortest ways, to whoever has something to spare. What is left is mostly too small for any stretch.
@@ -36,7 +30,7 @@ func (c *choice) flow() {
 	for _, amount := range c.held {
 		holdings += amount
 	}
-	s := slope{choice: c, distances: make([]int32, len(c.levels)), rooms: make([]int64, len(c.levels)), largest: math.MaxInt64}
+	s := slope{choice: c, distances: make([]int32, len(c.levels)), rooms: make([]int64, len(c.levels))}
 	lack := c.lack()
 	least := lack / flowPart
 	for round := 0; round < flowRounds && lack > 0; round++ {
@@ -47,14 +41,10 @@ func (c *choice) flow() {
 		before := lack
 		lack = c.lack()
 		if lack <= least || round > 0 && before-lack <= least {
-			if lack <= holdings/amplePart {
-				s.mostOvershot = min(holdings, 2*max(lack, s.mostOvershot))
-				s.largest = math.MaxInt64
-			} else if lack == before && s.largest < math.MaxInt64 || lack <= least {
+			if lack > holdings/amplePart {
 				return
-			} else {
-				s.largest = min(s.largest/2, -c.levels[slices.MinFunc(c.dealers, func(a, b uint32) int { return cmp.Compare(c.levels[a], c.levels[b]) })]/2)+1
 			}
+			s.mostOvershot = min(holdings, 2*max(lack, s.mostOvershot))
 		}
 	}
 }
@@ -70,7 +60,7 @@ func (c *choice) lack() (sum int64) {
 // beyond returns how far a stretch's first node is from something to spare, by way of it.
 func (s *slope) beyond(t *stretch) int32 {
 	switch {
-	case t.out || !deals(t.from) || t.quantity > s.largest:
+	case t.out || !deals(t.from):
 		return far
 	case s.levels[t.to] >= t.quantity:
 		return int32(min(t.length, longStretch))
