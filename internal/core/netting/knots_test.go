@@ -15,11 +15,11 @@ func ringMarket(dice *rand.Rand, rows, members, securities, missing int, cashPer
 	m, net := market{held: map[protocol.Account]int64{}}, levels{}
 	for len(m.due) < rows {
 		o := Obligation{Security: protocol.Asset(1 + dice.IntN(securities)), Quantity: 1 + dice.Int64N(1+dice.Int64N(40))}
-		first := protocol.Member(dice.IntN(1 + dice.IntN(members)))
+		first := protocol.Member(dice.IntN(1 + dice.IntN(1+dice.IntN(1+dice.IntN(members)))))
 		o.Buyer = first
 		for left := 2 + dice.IntN(6); left > 0; left-- {
 			o.Seller = o.Buyer
-			o.Buyer = protocol.Member(dice.IntN(1 + dice.IntN(members)))
+			o.Buyer = protocol.Member(dice.IntN(1 + dice.IntN(1+dice.IntN(1+dice.IntN(members)))))
 			if left == 1 {
 				o.Buyer = first
 			}
