@@ -13,9 +13,6 @@ const (
 	evenTries = 8
 )
 
-// busiest says how many dealers count as such, at first and then.
-var busiest = [...]int{2, 8}
-
 // deal chooses with the help of the dealers. It reports false if it has left one of them short.
 func (c *choice) deal() (fits bool) {
 	slices.SortStableFunc(c.dealers, func(a, b uint32) int { return cmp.Compare(c.accounts[a/2].deliveries, c.accounts[b/2].deliveries) })
@@ -148,10 +145,9 @@ func cost(s *stretch) int64 {
 	return s.cash
 }
 
-// approach flips what goes the right way, and not too far: first what is out, then what helps the other dealer too,
-// then what goes straight to one of the busiest, and then anything.
+// approach flips what goes the right way, and not too far: first what is out, then what helps the other dealer too, and then anything.
 func (e *evener) approach() {
-	for pass := 0; pass < 5 && e.gap() != 0; pass++ {
+	for pass := 0; pass < 3 && e.gap() != 0; pass++ {
 		for _, s := range e.shared {
 			gap, effect := e.gap(), e.effect(s)
 			other := e.levels[s.beside(e.node)]
@@ -159,7 +155,6 @@ func (e *evener) approach() {
 			case gap == 0 || s == e.pinned || (gap > 0) != (effect > 0) || s.quantity > max(gap, -gap):
 			case pass == 0 && !s.out:
 			case pass == 1 && (s.length > 2 || effect > 0 && other < effect || effect < 0 && other > effect):
-			case (pass == 2 || pass == 3) && (s.length > 1 || len(e.dealers)-int(e.ranks[s.beside(e.node)]) >= busiest[pass-2]):
 			default:
 				e.flip(s)
 			}
