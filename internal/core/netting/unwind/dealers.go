@@ -2,7 +2,6 @@ package unwind
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 )
@@ -37,10 +36,6 @@ func (c *choice) deal() (fits bool) {
 	}
 	c.look(len(c.stretches))
 
-	for _, dearest := range []int64{2, 3} {
-		c.relayAll(dearest)
-	}
-
 	// Each dealer in turn evens out with those that are busier, and leaves them no less than nothing together. If all can, the busiest is not short.
 	pool := c.pool()
 	for _, node := range c.dealers {
@@ -50,8 +45,7 @@ func (c *choice) deal() (fits bool) {
 		c.even(node, max(0, pool))
 		pool -= c.levels[node]
 	}
-	c.relayAll(math.MaxInt64)
-	return c.lack() == 0
+	return c.relayAll()
 }
 
 // pool returns what the dealers have together.

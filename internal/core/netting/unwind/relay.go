@@ -2,11 +2,10 @@ package unwind
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
-// What is too small to flow may be relayed: it goes
+// The busiest dealers may share too few stretches to even out among themselves. What they still lack is then relayed: it goes
 // along deliveries of one quantity, through any nodes, to one that can spare it. That changes no level on the way.
 
 // relayShare is how many nodes the relays may visit for each of a knot's first relayedStretches.
@@ -14,21 +13,21 @@ const relayShare, relayedStretches = 4, 1 << 12
 
 type relay struct {
 	*choice
-	dearest int64
 	visits int
 	// by is, for each node that the present look has reached, the stretch that led there. queue has those nodes.
 	by    []*stretch
 	queue []uint32
 }
 
-// relayAll relays the dealers' lacks, by routes that leave out at most so many deliveries on balance.
-func (c *choice) relayAll(dearest int64) {
-	r := relay{choice: c, dearest: dearest, visits: relayShare * min(len(c.stretches), relayedStretches), by: make([]*stretch, len(c.levels))}
+// relayAll reports whether it has left no dealer short.
+func (c *choice) relayAll() (fits bool) {
+	r := relay{choice: c, visits: relayShare * min(len(c.stretches), relayedStretches), by: make([]*stretch, len(c.levels))}
 	for _, node := range c.dealers {
 		if c.levels[node] < 0 && r.visits > 0 {
 			r.mend(node)
 		}
 	}
+	return c.lack() == 0
 }
 
 // mend relays a node's lack in the largest pieces that find a way. For the last of it, it may relay too much and take the rest back.
@@ -51,7 +50,7 @@ func (r *relay) mend(node uint32) {
 	}
 	for _, quantity := range quantities {
 		lack := -r.levels[node]
-		if lack <= 0 || quantity <= lack || r.dearest < math.MaxInt64 {
+		if lack <= 0 || quantity <= lack {
 			continue
 		}
 		route, end := r.find(node, quantity, lack)
@@ -85,9 +84,6 @@ func (r *relay) find(start uint32, quantity, spare int64) (route []*stretch, end
 			for end = at; at != start; at = r.by[at].beside(at) {
 				route = append(route, r.by[at])
 			}
-			if deliveriesLost(route) > r.dearest {
-				break
-			}
 			return route, end
 		}
 		r.visits--
@@ -113,15 +109,4 @@ func (r *relay) reach(at uint32, list []uint32, out bool, quantity int64) {
 			r.visits -= (i - first) % looksPerStep / (looksPerStep - 1)
 		}
 	}
-}
-
-func deliveriesLost(route []*stretch) (count int64) {
-	for _, s := range route {
-		if s.out {
-			count -= int64(s.length)
-		} else {
-			count += int64(s.length)
-		}
-	}
-	return count
 }
