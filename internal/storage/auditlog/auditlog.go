@@ -17,7 +17,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// KeyAuditRecord is the first byte of an audit record's key, which is serial. The state machines use small letters.
+// KeyAuditRecord is the first byte of an audit record's key, which is serial. No state machine may use it.
 const KeyAuditRecord = 'T'
 
 // A Head names the start of an audit log: so many audit records, and the hash of them all.

@@ -30,7 +30,7 @@ func (s *shardAudit) conditionsOf(o *protocol.Obligation, first intake.Ref, part
 		}
 	}
 	version := uint64(sort.Search(most, func(i int) bool { return !s.has(conditionsKey(first, party, uint64(i)+1)) }))
-	c, _ := machine.Lookup(s.records, conditionsKey(first, party, version), func(r *wire.Reader) protocol.Conditions {
+	c, _ := machine.Lookup(s.notes(), conditionsKey(first, party, version), func(r *wire.Reader) protocol.Conditions {
 		ended := r.Uint() < s.holdsReleased(o.Name(party))
 		return protocol.Conditions{
 			Version: version,
@@ -53,7 +53,7 @@ func (s *shardAudit) holdsReleased(name string) uint64 {
 
 // bookModification checks a modification that is acknowledged. If it is new, the council must be handed what follows from it.
 func (s *shardAudit) bookModification(o *protocol.Obligation, answer protocol.Answer) error {
-	saved, known := machine.Lookup(s.records, o.Identity.Append([]byte{keySaved}), readSavedTrade)
+	saved, known := machine.Lookup(s.notes(), o.Identity.Append([]byte{keySaved}), readSavedTrade)
 	first, side := intake.Ref{Cycle: saved.cycle, Shard: s.index, Index: saved.index}, o.Side
 	switch version := s.conditionsOf(o, first, side.From).Version; {
 	case !known:
@@ -71,7 +71,7 @@ func (s *shardAudit) bookModification(o *protocol.Obligation, answer protocol.An
 
 // bookConditions notes the next version of a party's conditions, which a modification or a marked side gives.
 func (s *shardAudit) bookConditions(o *protocol.Obligation, first intake.Ref, side protocol.Side, shape uint8, settlementDate protocol.Date) {
-	s.records.Put(conditionsKey(first, side.From, side.Replaces+1), wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, s.cycle), side.Hold), side.Urgent))
+	s.notes().Put(conditionsKey(first, side.From, side.Replaces+1), wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, s.cycle), side.Hold), side.Urgent))
 	m := intake.Modification{SettlementDate: settlementDate}
 	for _, party := range [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
 		c := s.conditionsOf(o, first, party)

@@ -167,9 +167,9 @@ func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64
 		return
 	}
 	key := append(wire.AppendBytes([]byte{keyPlaced}, o.From), o.ID...)
-	switch version, placed := machine.Lookup(l.records, key, (*wire.Reader).Uint); {
+	switch version, placed := machine.Lookup(l.notes(), key, (*wire.Reader).Uint); {
 	case !placed:
-		l.records.Put(key, wire.AppendUint(nil, l.Version()))
+		l.notes().Put(key, wire.AppendUint(nil, l.Version()))
 		made := l.lessRepaid(o)
 		l.place(made)
 		if l.repays(o) {

@@ -187,7 +187,7 @@ func (r *replayedLog) restoreBooks(p player) {
 	}
 	r.records.must(readBooks(kept.books, p.books(), p.Network()))
 	r.records.past = &pastRecords{dir: r.audit.results.dir, names: kept.runs}
-	r.records.must(r.records.past.eachUndated(r.records.store))
+	r.records.must(r.records.past.eachUndated(r.notes().recall))
 }
 
 // keep takes the audit log's part of the result, at its last closing state.

@@ -16,7 +16,8 @@ const scratchBytes = 8 << 20
 
 // A scratch is [machine.Records] in a temporary folder, so that a long history needs no more memory than a short one.
 type scratch struct {
-	*archive.Archive
+	// held is not embedded, or a new way to put records would pass by the sums.
+	held    *archive.Archive
 	dir     string
 	failed  func(error)
 	size    int
@@ -28,27 +29,53 @@ type scratch struct {
 	// added is nil unless a closing state lies ahead, and fresh unless a result is to be left there.
 	added *recordSum
 	fresh *archive.Archive
-}
 
-// isOwn reports whether a key is that of one of the audit's own records. The state machines use no capital letters.
-func isOwn(key []byte) bool { return len(key) > 0 && 'A' <= key[0] && key[0] <= 'Z' }
+	noteKey []byte
+}
 
 // Get implements machine.Records.
 func (s *scratch) Get(key []byte) ([]byte, bool) {
-	value, ok := s.Archive.Get(key)
-	switch {
-	case ok:
-	case isOwn(key) && s.past != nil:
-		value, ok = s.past.get(key, s.must)
-	case !isOwn(key) && s.opening != nil:
-		value, ok = s.opening.Get(key)
+	value, ok := s.held.Get(key)
+	if !ok && s.opening != nil {
+		return s.opening.Get(key)
 	}
 	return value, ok
 }
 
+// keyNote goes before the keys of the audit's own records, which so cannot meet a state machine's.
+const keyNote = 0xff
+
+// notes are the audit's own records, for Get and Put alone. One goroutine uses them at a time.
+type notes struct{ *scratch }
+
+func (r *replayedLog) notes() notes { return notes{scratch: r.records} }
+
+func (n notes) keyOf(key []byte) []byte {
+	n.noteKey = append(append(n.noteKey[:0], keyNote), key...)
+	return n.noteKey
+}
+
+func (n notes) Get(key []byte) ([]byte, bool) {
+	value, ok := n.held.Get(n.keyOf(key))
+	if !ok && n.past != nil {
+		return n.past.get(key, n.must)
+	}
+	return value, ok
+}
+
+func (n notes) Put(key, value []byte) {
+	if n.fresh != nil {
+		n.fresh.Put(datedKey(key), value)
+	}
+	n.recall(key, value)
+}
+
+// recall is Put for a record that a result has already.
+func (n notes) recall(key, value []byte) { n.store(n.keyOf(key), value) }
+
 // MayHave implements machine.Records.
 func (s *scratch) MayHave(keys []byte, keySize int) []bool {
-	maybe := s.Archive.MayHave(keys, keySize)
+	maybe := s.held.MayHave(keys, keySize)
 	if s.opening != nil {
 		for i, earlier := range s.opening.MayHave(keys, keySize) {
 			maybe[i] = maybe[i] || earlier
@@ -74,15 +101,12 @@ func newScratch(failed func(error)) (*scratch, error) {
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	return &scratch{Archive: records, dir: dir, failed: failed}, nil
+	return &scratch{held: records, dir: dir, failed: failed}, nil
 }
 
 // Put implements machine.Records.
 func (s *scratch) Put(key, value []byte) {
-	switch own := isOwn(key); {
-	case own && s.fresh != nil:
-		s.fresh.Put(datedKey(key), value)
-	case !own && s.added != nil:
+	if s.added != nil {
 		s.added.put(key, value)
 	}
 	s.store(key, value)
@@ -90,16 +114,16 @@ func (s *scratch) Put(key, value []byte) {
 
 // store is Put for a record that no closing state and no result is to gain.
 func (s *scratch) store(key, value []byte) {
-	s.Archive.Put(key, value)
+	s.held.Put(key, value)
 	s.size += len(key) + len(value)
 	if s.size < scratchBytes {
 		return
 	}
 	s.writing.Wait()
-	sealed := s.Seal()
+	sealed := s.held.Seal()
 	s.size = 0
 	s.writing.Go(func() {
-		if err := s.Spill(sealed); err != nil {
+		if err := s.held.Spill(sealed); err != nil {
 			s.failed(err)
 		}
 	})
@@ -122,7 +146,7 @@ func (s *scratch) KeepReadable(blob [32]byte, beginning []byte) {
 type pieces struct{ *scratch }
 
 func (p pieces) Put(key, value []byte)         { p.store(key, value) }
-func (p pieces) Get(key []byte) ([]byte, bool) { return p.Archive.Get(key) }
+func (p pieces) Get(key []byte) ([]byte, bool) { return p.held.Get(key) }
 
 // Read implements machine.Records.
 func (s *scratch) Read(e machine.Excerpt) []byte {
@@ -142,7 +166,7 @@ func (s *scratch) remove() (err error) {
 	if s.fresh != nil {
 		err = errors.Join(err, s.fresh.Close())
 	}
-	return errors.Join(err, s.past.close(), s.Close(), os.RemoveAll(s.dir))
+	return errors.Join(err, s.past.close(), s.held.Close(), os.RemoveAll(s.dir))
 }
 
 // keyCertified begins the audit's own record of the verdict on a digest.
@@ -152,9 +176,9 @@ const keyCertified = 'C'
 type verdictBook struct{ records *scratch }
 
 func (b verdictBook) of(digest protocol.Hash) (protocol.Verdict, bool) {
-	return machine.Lookup(b.records, append([]byte{keyCertified}, digest[:]...), func(r *wire.Reader) protocol.Verdict { return protocol.Verdict(r.Byte()) })
+	return machine.Lookup(notes{scratch: b.records}, append([]byte{keyCertified}, digest[:]...), func(r *wire.Reader) protocol.Verdict { return protocol.Verdict(r.Byte()) })
 }
 
 func (b verdictBook) note(c protocol.Certificate) {
-	b.records.Put(append([]byte{keyCertified}, c.Digest[:]...), []byte{byte(c.Verdict)})
+	notes{scratch: b.records}.Put(append([]byte{keyCertified}, c.Digest[:]...), []byte{byte(c.Verdict)})
 }

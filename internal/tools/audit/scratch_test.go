@@ -18,8 +18,8 @@ func TestAScratchKeepsWhatHasGoneToDisk(t *testing.T) {
 		s.Put([]byte{i}, value(i))
 	}
 	s.writing.Wait()
-	if runs, _ := filepath.Glob(filepath.Join(s.dir, "index", "*.run")); s.OpenSize() > scratchBytes || len(runs) == 0 {
-		t.Errorf("%d bytes are in memory, and %d runs on disk", s.OpenSize(), len(runs))
+	if runs, _ := filepath.Glob(filepath.Join(s.dir, "index", "*.run")); s.held.OpenSize() > scratchBytes || len(runs) == 0 {
+		t.Errorf("%d bytes are in memory, and %d runs on disk", s.held.OpenSize(), len(runs))
 	}
 	for i := range byte(records) {
 		if got, _ := s.Get([]byte{i}); !bytes.Equal(got, value(i)) {

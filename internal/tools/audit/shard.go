@@ -15,7 +15,7 @@ import (
 // chunkRows is how many of a cycle's obligations the audit of a shard holds before it writes them to its report.
 const chunkRows = 1 << 14
 
-// keySaved begins the audit's own record of an identity. The state machines use small letters.
+// keySaved begins the audit's own record of an identity.
 const keySaved = 'S'
 
 // A trade is a saved obligation in the audit's own books.
@@ -133,7 +133,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			continue
 		}
 		key := o.Identity.Append(append(buffer, keySaved))
-		saved, known := machine.Lookup(s.records, key, readSavedTrade)
+		saved, known := machine.Lookup(s.notes(), key, readSavedTrade)
 		ref := intake.Ref{Cycle: saved.cycle, Shard: s.index, Index: saved.index}
 		switch {
 		case answer.Reason != protocol.OK:
@@ -169,7 +169,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			ref = s.nextRef()
 			value := append(wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index), o.Shape)
 			value = wire.AppendUint(wire.AppendBool(value, t.timing.MayHold), t.timing.SettlementDate)
-			s.records.Put(key, wire.AppendUint(value, hashOfTerms(&o.Terms, encoded)))
+			s.notes().Put(key, wire.AppendUint(value, hashOfTerms(&o.Terms, encoded)))
 			trades, whole := obligationsOf(s.open.trades, t, &o.Terms)
 			if !whole {
 				return fmt.Errorf("%s is acknowledged, and its parts do not add up to its terms", describe(o))

@@ -21,13 +21,13 @@ const (
 func sideRecord(kind byte, id protocol.SideID) []byte { return id.Append([]byte{kind}) }
 
 func (s *shardAudit) has(key []byte) bool {
-	_, ok := s.records.Get(key)
+	_, ok := s.notes().Get(key)
 	return ok
 }
 
 func (s *shardAudit) noteOnce(key, value []byte) {
 	if !s.has(key) {
-		s.records.Put(key, value)
+		s.notes().Put(key, value)
 	}
 }
 
@@ -78,7 +78,7 @@ func (s *shardAudit) consentToSide(o *protocol.Obligation, answer protocol.Answe
 		return &trade, nil
 	}
 	otherID := protocol.SideID{Identity: o.Identity, From: o.Side.From.Other(), Reference: answer.Match.Reference}
-	other, kept := machine.Lookup(s.records, sideRecord(keyKeptSide, otherID), protocol.ReadObligation)
+	other, kept := machine.Lookup(s.notes(), sideRecord(keyKeptSide, otherID), protocol.ReadObligation)
 	buyer, seller := o, &other
 	if o.Side.From == protocol.SellerParty {
 		buyer, seller = seller, buyer
@@ -93,8 +93,8 @@ func (s *shardAudit) consentToSide(o *protocol.Obligation, answer protocol.Answe
 	case agreed != seller.Terms || trade.Terms != seller.Terms || max(buyer.Cash, seller.Cash)-min(buyer.Cash, seller.Cash) > buyer.Side.Tolerance:
 		return nil, fmt.Errorf("%s is acknowledged with terms on which its sides do not agree", describe(&trade))
 	}
-	s.records.Put(sideRecord(keyEndedSide, otherID), nil)
-	s.records.Put(sideRecord(keyEndedSide, o.SideID()), nil)
+	s.notes().Put(sideRecord(keyEndedSide, otherID), nil)
+	s.notes().Put(sideRecord(keyEndedSide, o.SideID()), nil)
 	for _, side := range [...]protocol.Side{other.Side, o.Side} {
 		if side.Hold || side.Urgent {
 			s.bookConditions(&trade, s.nextRef(), side, trade.Shape, trade.SettlementDate)
@@ -114,7 +114,7 @@ func (s *shardAudit) consentToCancel(o *protocol.Obligation, answer protocol.Ans
 		// cancellation that the council is handed, and the audit of the council reports that.
 		return nil, nil
 	}
-	parts, saved := machine.Lookup(s.records, o.Identity.Append([]byte{keySaved}), func(r *wire.Reader) uint8 { return readSavedTrade(r).shape })
+	parts, saved := machine.Lookup(s.notes(), o.Identity.Append([]byte{keySaved}), func(r *wire.Reader) uint8 { return readSavedTrade(r).shape })
 	if !saved {
 		return nil, fmt.Errorf("%s is cancelled, and was never saved", describe(o))
 	}
