@@ -31,8 +31,9 @@ const batchRows = books.BatchRows
 type streamedBook struct {
 	rows, shards int
 	// late is how many blocks a tally gets only after the cut, if that is more than leastLate.
-	late  int
-	batch func(number int) []netting.Obligation
+	late   int
+	timing protocol.Timing
+	batch  func(number int) []netting.Obligation
 }
 
 func sharded(s books.Stream, shards int) streamedBook {
@@ -70,7 +71,7 @@ func (s streamedBook) block(height int) []intake.Chunk {
 	parallel.Each(s.shards, func(turn int) {
 		if number := height*s.shards + turn; number < s.rows/batchRows {
 			if terms := s.batch(number); len(terms) > 0 {
-				chunks[(height+turn)%s.shards] = intake.Chunk{Terms: terms, Runs: []intake.Run{{Height: uint64(height), Count: len(terms)}}}
+				chunks[(height+turn)%s.shards] = intake.Chunk{Terms: terms, Runs: []intake.Run{{Height: uint64(height), Timing: s.timing, Count: len(terms)}}}
 			}
 		}
 	})

@@ -33,6 +33,15 @@ type bareNetwork struct {
 	lockBytes, receiptBytes int
 }
 
+func newBareNetwork(edits ...func(*protocol.Genesis)) *bareNetwork {
+	n := &bareNetwork{Cast: cast.New(edits...), took: map[string]time.Duration{}}
+	n.c = New(n.Net, machine.Memory{})
+	for _, group := range protocol.Ledgers {
+		n.ledgers[group] = ledger.New(n.Net, group, machine.Memory{})
+	}
+	return n
+}
+
 func longest(bulletins []machine.Bulletin) (bytes int) {
 	for _, b := range bulletins {
 		bytes = max(bytes, len(slices.Concat(b.Items...)))
@@ -107,6 +116,7 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	n.exchange(n.toCouncil(machine.Bulletin{Claim: c.NextDraftStep().Vote}))
 	tally := c.NewTally()
 	tally.Heed(c.Marks())
+	n.step("begin", func() { tally.Begin(tally.Backlog().Open(c.records)) })
 	finish, _ := s.stream(tally)
 	for shard := range s.shards {
 		tally.Reached(shard, n.height)
@@ -156,21 +166,17 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 }
 
 // steps are those of a cycle, in order.
-var steps = strings.Fields("draft stage tally propose record lock decide apply path conclude")
+var steps = strings.Fields("begin draft stage tally propose record lock decide apply path conclude")
 
 // BenchmarkCutToFinality gives the work of the three state machines in a market that is 3% short, once three cycles' failures are carried.
-// In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%. The path is from the cut to finality: draft and
+// In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%. The path is from the cut to finality: begin, draft and
 // stage come before it, and conclude after. Give it -benchtime 1x, and -v to see each cycle.
 func BenchmarkCutToFinality(b *testing.B) {
 	const members, securities, rushCycle, rushBlocks = 6000, 100_000, 5, 150
 	for _, rows := range []int{3e6, 30e6} {
 		shards := rows / 1e6
 		b.Run(strconv.Itoa(rows/1e6)+"M", func(b *testing.B) {
-			n := &bareNetwork{Cast: cast.New(cast.WithSize(members, securities), func(g *protocol.Genesis) { g.Shards = shards }), took: map[string]time.Duration{}}
-			n.c = New(n.Net, machine.Memory{})
-			for _, group := range protocol.Ledgers {
-				n.ledgers[group] = ledger.New(n.Net, group, machine.Memory{})
-			}
+			n := newBareNetwork(cast.WithSize(members, securities), func(g *protocol.Genesis) { g.Shards = shards })
 			market, fund := books.Short(rows, members, securities)
 			for cycle := 1; cycle <= rushCycle; cycle++ {
 				book := books.Stream{Rows: rows, Batch: func(number int) []netting.Obligation { return market.Batch(number + (cycle-1)*rows/batchRows) }}
@@ -190,6 +196,28 @@ func BenchmarkCutToFinality(b *testing.B) {
 			}
 			b.ReportMetric(n.took["path"].Seconds()*1000, "rush-path-ms")
 		})
+	}
+}
+
+// BenchmarkFallingDue is the same for 600 members who make 40,000 trades a cycle, all for the next day. So 11.5 million fall due in one cycle.
+// It reports the path of that cycle, of the one before, and of the third after it, which tries the failures again.
+func BenchmarkFallingDue(b *testing.B) {
+	n := newBareNetwork(cast.WithSize(calendarMembers, 3000), cast.DefaultLimits, func(g *protocol.Genesis) { g.Origin = cast.Today.Midnight().UnixMilli() - 1 })
+	market, fund := books.Short(cyclesPerDay*cycleRows, calendarMembers, 3000)
+	const dueCycle = cyclesPerDay + 1
+	for cycle := 1; cycle <= dueCycle+3; cycle++ {
+		s := streamedBook{rows: cycleRows, shards: 1, timing: protocol.Timing{SettlementDate: n.c.Day().AddDays(1)}}
+		s.batch = func(number int) []netting.Obligation { return market.Batch(number + (cycle-1)*cycleRows/batchRows) }
+		held := n.c.ledgers.Funds
+		if cycle == dueCycle {
+			held = link.Funds(fund(market))
+		}
+		n.play(s, held)
+		if name, reported := map[int]string{dueCycle - 1: "waiting", dueCycle: "due", dueCycle + 3: "failing"}[cycle]; reported {
+			story := n.c.Cycle(uint64(cycle))
+			b.Logf("%s: %d settled, %d failed;%s", name, story.Settled, story.Carried+story.Rejected, n.times())
+			b.ReportMetric(n.took["path"].Seconds()*1000, name+"-path-ms")
+		}
 	}
 }
 
