@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/base/sorted"
 	"korvane.example/korvane/internal/base/wide"
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/netting"
@@ -92,18 +93,32 @@ func (s *settlement) excuses(rules *cycleRules, failed failures, roots []bool) (
 		}
 		return balances
 	}
-	for i, short := range failed.shortfalls {
-		if !roots[i] && short.ShortfallAmount > 0 {
-			balances = append(balances, protocol.Leg{Account: short.Account, Amount: failed.leftOver(i)})
+	// Many failures share an account, and all of those give the same balance.
+	byAccount := func(a, b protocol.Leg) int { return cmp.Compare(a.Account, b.Account) }
+	parts := make([][]protocol.Leg, len(failed.shortfalls)/longStretch+1)
+	parallel.Stretches(len(failed.shortfalls), longStretch, func(start, end int) {
+		var part []protocol.Leg
+		for i := start; i < end; i++ {
+			if short := &failed.shortfalls[i]; !roots[i] && short.ShortfallAmount > 0 {
+				part = append(part, protocol.Leg{Account: short.Account, Amount: failed.leftOver(i)})
+			}
 		}
+		slices.SortFunc(part, byAccount)
+		parts[start/longStretch] = slices.Compact(part)
+	})
+	for len(parts) > 1 {
+		half := len(parts) / 2
+		parallel.Each(half, func(i int) { parts[i] = sorted.Overlay(parts[i], parts[len(parts)-1-i], byAccount) })
+		parts = parts[:len(parts)-half]
 	}
-	slices.SortFunc(balances, func(a, b protocol.Leg) int { return cmp.Compare(a.Account, b.Account) })
-	balances = slices.Compact(balances)
-	for i := range balances {
-		if at, moves := protocol.FindLeg(s.fit.Legs, balances[i].Account); moves {
-			balances[i].Amount -= s.fit.Legs[at].Amount
+	balances = parts[0]
+	parallel.Stretches(len(balances), leastStretch, func(start, end int) {
+		for i := start; i < end; i++ {
+			if at, moves := protocol.FindLeg(s.fit.Legs, balances[i].Account); moves {
+				balances[i].Amount -= s.fit.Legs[at].Amount
+			}
 		}
-	}
+	})
 	return balances
 }
 
@@ -195,6 +210,8 @@ func (fs *failures) at(i int32) failure {
 const (
 	// leastStretch is the fewest failures that are worth waking another core for.
 	leastStretch = 1 << 12
+	// longStretch is for work that takes only nanoseconds for each.
+	longStretch = 1 << 16
 	// maxInquests is how many groups the securities may be divided into, each with its own tables of members.
 	maxInquests = 16
 )
@@ -295,23 +312,50 @@ func (q *inquest) examine(indexes []int32) {
 // bySecurity sorts the failures' indexes by security. It says where each security's
 // begin, and where the last end, and how many members a table needs for their parties.
 func (fs *failures) bySecurity() (order, starts []int32, members int) {
-	for i := range fs.terms {
-		o := &fs.terms[i]
-		if missing := int(o.Security) + 2 - len(starts); missing > 0 {
-			starts = append(starts, make([]int32, missing)...)
-		}
-		starts[o.Security+1]++
-		members = max(members, int(o.Buyer)+1, int(o.Seller)+1)
+	// Each part first counts its own failures by security, and is then told where its next of each goes.
+	type part struct {
+		next    []int32
+		members int
 	}
-	for security := 1; security < len(starts); security++ {
-		starts[security] += starts[security-1]
+	length := max(longStretch, len(fs.terms)/maxInquests+1)
+	parts := make([]part, len(fs.terms)/length+1)
+	parallel.Stretches(len(fs.terms), length, func(start, end int) {
+		var p part
+		for i := start; i < end; i++ {
+			o := &fs.terms[i]
+			if missing := int(o.Security) + 1 - len(p.next); missing > 0 {
+				p.next = append(p.next, make([]int32, missing)...)
+			}
+			p.next[o.Security]++
+			p.members = max(p.members, int(o.Buyer)+1, int(o.Seller)+1)
+		}
+		parts[start/length] = p
+	})
+	securities := 0
+	for _, p := range parts {
+		securities = max(securities, len(p.next))
+		members = max(members, p.members)
+	}
+	starts = make([]int32, securities+1)
+	for security := range securities {
+		end := starts[security]
+		for _, p := range parts {
+			if security < len(p.next) {
+				count := p.next[security]
+				p.next[security] = end
+				end += count
+			}
+		}
+		starts[security+1] = end
 	}
 	order = make([]int32, len(fs.terms))
-	next := slices.Clone(starts)
-	for i := range fs.terms {
-		security := fs.terms[i].Security
-		order[next[security]] = int32(i)
-		next[security]++
-	}
+	parallel.Stretches(len(fs.terms), length, func(start, end int) {
+		next := parts[start/length].next
+		for i := start; i < end; i++ {
+			security := fs.terms[i].Security
+			order[next[security]] = int32(i)
+			next[security]++
+		}
+	})
 	return order, starts, members
 }

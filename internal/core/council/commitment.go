@@ -77,7 +77,7 @@ type commitment struct {
 	shortfalls []netting.Shortfall
 	carry      carrying
 	lastTry    positionSet
-	// out has all that do not settle. unusual has those of them that need a whole ruling: the struck, the spared, and those that lacked nothing.
+	// out has all that do not settle. unusual has those of them that need a whole ruling: the struck, those spared on their last try, and those that lacked nothing.
 	out, unusual positionSet
 }
 
@@ -86,7 +86,7 @@ func (d *due) newCommitment(shortfalls []netting.Shortfall, carry carrying) *com
 	if e := d.expiry(carry); e != d.lastTries.expiry {
 		c.lastTry = d.findLastTries(e).positions
 	}
-	parallel.Stretches(len(shortfalls), 16*leastStretch, func(start, end int) {
+	parallel.Stretches(len(shortfalls), longStretch, func(start, end int) {
 		for i := start; i < end; {
 			var out, unusual uint64
 			word := shortfalls[i].Index >> 6
@@ -108,7 +108,9 @@ func (d *due) newCommitment(shortfalls []netting.Shortfall, carry carrying) *com
 		c.unusual.add(int(position))
 	}
 	for _, s := range carry.spared {
-		c.unusual.add(int(s.position))
+		if c.isLastTry(int(s.position)) {
+			c.unusual.add(int(s.position))
+		}
 	}
 	return c
 }

@@ -403,26 +403,38 @@ type cycleOutcomes struct {
 // kept numbers the shortfalls and the untried obligations that are carried on, together in order of age, and counts them.
 // The others get no meaningful number.
 func (d *due) kept(shortfalls []netting.Shortfall, carry carrying) (slots, heldSlots []int32, count int) {
-	number := func(position int) int32 {
-		slot, savedFor := int32(count), d.firstCycleAt(position)
-		n := d.Tally.noteAt(position)
-		carry.apply(&n, position)
-		if !d.expired(&n, savedFor, carry) || d.room.IsQueued(position) {
-			count++
+	// Each slot is first 1 if its obligation stays, and then the sum of those before.
+	stays := func(length int, positionAt func(int) int) []int32 {
+		list := make([]int32, length)
+		parallel.Stretches(length, leastStretch, func(start, end int) {
+			for i := start; i < end; i++ {
+				position := positionAt(i)
+				n := d.Tally.noteAt(position)
+				carry.apply(&n, position)
+				if !d.expired(&n, d.firstCycleAt(position), carry) || d.room.IsQueued(position) {
+					list[i] = 1
+				}
+			}
+		})
+		return list
+	}
+	slots = stays(len(shortfalls), func(i int) int { return shortfalls[i].Index })
+	heldSlots = stays(len(d.untried), func(i int) int { return int(d.untried[i]) })
+	number := func(slot *int32) {
+		before := count
+		count += int(*slot)
+		*slot = int32(before)
+	}
+	held := 0
+	for i := range slots {
+		for ; held < len(heldSlots) && int(d.untried[held]) < shortfalls[i].Index; held++ {
+			number(&heldSlots[held])
 		}
-		return slot
+		number(&slots[i])
 	}
-	numberHeldBefore := func(position int) {
-		for len(heldSlots) < len(d.untried) && int(d.untried[len(heldSlots)]) < position {
-			heldSlots = append(heldSlots, number(int(d.untried[len(heldSlots)])))
-		}
+	for ; held < len(heldSlots); held++ {
+		number(&heldSlots[held])
 	}
-	slots = make([]int32, len(shortfalls))
-	for i := range shortfalls {
-		numberHeldBefore(shortfalls[i].Index)
-		slots[i] = number(shortfalls[i].Index)
-	}
-	numberHeldBefore(math.MaxInt)
 	return slots, heldSlots, count
 }
 
@@ -476,7 +488,8 @@ func (s *strandOutcomes) add(r *ruling) {
 
 // decideOutcomes takes the fit's failures, and for each whether it is a root cause. It puts their records as it makes them, since all
 // together may not fit in memory. No reader looks at those before the cycle is settled.
-func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, carry carrying) (c cycleOutcomes) {
+func (d *due) decideOutcomes(failed failures, rootCauses []bool, carry carrying) (c cycleOutcomes) {
+	shortfalls := failed.shortfalls
 	slots, heldSlots, count := d.kept(shortfalls, carry)
 	kept, records := newPacker(count), machine.Shared(d.history)
 	page := func(of *strand) *strandOutcomes {
@@ -487,8 +500,12 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, 
 		}
 		d.rulings(records, of, shortfalls, carry, func(r *ruling) {
 			e := entry{ref: r.Ref, note: r.note}
-			if !r.Final() || r.ShortfallAmount.Amount > 0 {
+			if r.shortfall != notShort {
+				e.terms = failed.terms[r.shortfall]
+			} else if !r.Final() {
 				e.terms = d.rows.Terms(r.position)
+			}
+			if !r.Final() {
 				e.venue = d.venueAt(r.position)
 			}
 			if short := r.ShortfallAmount.Account; r.ShortfallAmount.Amount > 0 {

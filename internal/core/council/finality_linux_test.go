@@ -33,9 +33,9 @@ type bareNetwork struct {
 	lockBytes, receiptBytes int
 }
 
-func newBareNetwork(edits ...func(*protocol.Genesis)) *bareNetwork {
+func newBareNetwork(b *testing.B, edits ...func(*protocol.Genesis)) *bareNetwork {
 	n := &bareNetwork{Cast: cast.New(edits...), took: map[string]time.Duration{}}
-	n.c = New(n.Net, machine.Memory{})
+	n.c = New(n.Net, newSpilledRecords(b))
 	for _, group := range protocol.Ledgers {
 		n.ledgers[group] = ledger.New(n.Net, group, machine.Memory{})
 	}
@@ -162,21 +162,23 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 		job.Run(nil)
 		c.Resume(job)
 	})
-	n.toCouncil(said...)
+	n.step("book", func() { n.toCouncil(said...) })
+	n.step("snapshot", func() { c.SnapshotParts() })
+	c.records.(*spilledRecords).spill()
 }
 
 // steps are those of a cycle, in order.
-var steps = strings.Fields("begin draft stage tally propose record lock decide apply path conclude")
+var steps = strings.Fields("begin draft stage tally propose record lock decide apply path conclude book snapshot")
 
 // BenchmarkCutToFinality gives the work of the three state machines in a market that is 3% short, once three cycles' failures are carried.
 // In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%. The path is from the cut to finality: begin, draft and
-// stage come before it, and conclude after. Give it -benchtime 1x, and -v to see each cycle.
+// stage come before it, and the rest after. Give it -benchtime 1x, and -v to see each cycle.
 func BenchmarkCutToFinality(b *testing.B) {
 	const members, securities, rushCycle, rushBlocks = 6000, 100_000, 5, 150
 	for _, rows := range []int{3e6, 30e6} {
 		shards := rows / 1e6
 		b.Run(strconv.Itoa(rows/1e6)+"M", func(b *testing.B) {
-			n := newBareNetwork(cast.WithSize(members, securities), func(g *protocol.Genesis) { g.Shards = shards })
+			n := newBareNetwork(b, cast.WithSize(members, securities), func(g *protocol.Genesis) { g.Shards = shards })
 			market, fund := books.Short(rows, members, securities)
 			for cycle := 1; cycle <= rushCycle; cycle++ {
 				book := books.Stream{Rows: rows, Batch: func(number int) []netting.Obligation { return market.Batch(number + (cycle-1)*rows/batchRows) }}
@@ -202,7 +204,7 @@ func BenchmarkCutToFinality(b *testing.B) {
 // BenchmarkFallingDue is the same for 600 members who make 40,000 trades a cycle, all for the next day. So 11.5 million fall due in one cycle.
 // It reports the path of that cycle, of the one before, and of the third after it, which tries the failures again.
 func BenchmarkFallingDue(b *testing.B) {
-	n := newBareNetwork(cast.WithSize(calendarMembers, 3000), cast.DefaultLimits, func(g *protocol.Genesis) { g.Origin = cast.Today.Midnight().UnixMilli() - 1 })
+	n := newBareNetwork(b, cast.WithSize(calendarMembers, 3000), cast.DefaultLimits, func(g *protocol.Genesis) { g.Origin = cast.Today.Midnight().UnixMilli() - 1 })
 	market, fund := books.Short(cyclesPerDay*cycleRows, calendarMembers, 3000)
 	const dueCycle = cyclesPerDay + 1
 	for cycle := 1; cycle <= dueCycle+3; cycle++ {

@@ -3,7 +3,9 @@ package council
 import (
 	"bytes"
 	"slices"
+	"sync"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
@@ -32,14 +34,7 @@ func (c *Council) countOpen() {
 	if end.waiting.deferred > 0 || d.dates.day < o.latest.Day {
 		return
 	}
-	open := map[intake.Holder]int64{}
-	for _, e := range end.carried.all() {
-		if e.dated() {
-			for _, member := range [...]protocol.Member{e.terms.Buyer, e.terms.Seller, intake.AllMembers} {
-				open[intake.Holder{Shard: e.ref.Shard, Venue: e.venue, Member: member}]++
-			}
-		}
-	}
+	open := end.carried.countDated()
 	end.waiting.closes.addTo(open)
 	o.none = len(open)+end.waiting.size == 0
 	count := intake.CountOpen(d.cycle, d.dates.day, open)
@@ -47,6 +42,29 @@ func (c *Council) countOpen() {
 	if hasNew || !neverAny && (count.Day != o.latest.Day || !bytes.Equal(count.Counts, o.latest.Counts)) {
 		o.latest = count
 	}
+}
+
+// countDated counts the dated obligations of each holder. Readers wait for that, so it uses all cores.
+func (c *carried) countDated() map[intake.Holder]int64 {
+	open := map[intake.Holder]int64{}
+	var mu sync.Mutex
+	parallel.Stretches(c.len(), 4*leastStretch, func(start, end int) {
+		some := map[intake.Holder]int64{}
+		for position := start; position < end; position++ {
+			if n := c.note(position); n.dated() {
+				shard, venue, terms := c.ref(position).Shard, c.venue(position), c.terms(position)
+				for _, member := range [...]protocol.Member{terms.Buyer, terms.Seller, intake.AllMembers} {
+					some[intake.Holder{Shard: shard, Venue: venue, Member: member}]++
+				}
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for holder, count := range some {
+			open[holder] += count
+		}
+	})
+	return open
 }
 
 func (c *Council) takeOpenCount(e machine.Entry) {

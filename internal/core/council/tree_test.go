@@ -52,12 +52,12 @@ func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 func (d *due) outcomesOf(fit *netting.Fit) cycleOutcomes {
 	d.history = machine.Memory{}
 	failed := d.failures(fit.Excluded)
-	return d.decideOutcomes(failed.shortfalls, failed.rootCauses(), carrying{cycles: 3})
+	return d.decideOutcomes(failed, failed.rootCauses(), carrying{cycles: 3})
 }
 
 // Copies of a small book, each among its own members and securities, have the root causes of that book. So many are divided among inquests.
 func TestRootCausesDoNotDependOnHowTheSecuritiesAreDivided(t *testing.T) {
-	const members, securities, copies = 12, 7, 200
+	const members, securities, copies = 12, 7, 2000
 	dice, terms := rand.New(rand.NewPCG(5, 0)), make([]netting.Obligation, 150)
 	var held []protocol.Leg
 	for i := range terms {
@@ -85,8 +85,26 @@ func TestRootCausesDoNotDependOnHowTheSecuritiesAreDivided(t *testing.T) {
 		}
 	}
 	want := slices.Repeat(small.rootCauses(), copies)
-	if len(want) < 2*leastStretch || !slices.Contains(want, true) || !slices.Contains(want, false) || !slices.Equal(large.rootCauses(), want) {
+	if len(want) < 2*longStretch || !slices.Contains(want, true) || !slices.Contains(want, false) || !slices.Equal(large.rootCauses(), want) {
 		t.Errorf("the %d copied failures are too few, too alike, or have other causes", len(want))
+	}
+}
+
+func TestManyKnockOnsRestOnOneBalanceForEachAccount(t *testing.T) {
+	d, fit := randomCycle(5*longStretch, 1, 1)
+	failed := d.failures(fit.Excluded)
+	roots, want := make([]bool, len(fit.Excluded)), map[protocol.Account]int64{}
+	for i, short := range fit.Excluded {
+		roots[i] = i%4 == 0
+		if !roots[i] {
+			want[short.Account] = 99
+		}
+	}
+	got := new(settlement).excuses(new(cycleRules), failed, roots)
+	for i, account := range slices.Sorted(maps.Keys(want)) {
+		if len(got) != len(want) || got[i] != (protocol.Leg{Account: account, Amount: want[account]}) {
+			t.Fatalf("it lists %d balances of %d, or number %d is wrong", len(got), len(want), i)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -27,7 +28,23 @@ func addWithinRange(balance, movement int64) int64 {
 }
 
 // Move adds sorted legs.
-func (f *Funds) Move(legs []protocol.Leg) { f.update(legs, math.MaxInt, addWithinRange) }
+func (f *Funds) Move(legs []protocol.Leg) {
+	const partLength = 1 << 15
+	if len(legs) == 0 {
+		return
+	}
+	*f = append(*f, make(Funds, max(0, int(legs[len(legs)-1].Account.Asset())+1-len(*f)))...)
+	// Each part has whole assets, so no two share a list.
+	startOfAsset := func(index int) int {
+		if index < len(legs) {
+			index, _ = protocol.FindLeg(legs, protocol.AccountOf(0, legs[index].Account.Asset()))
+		}
+		return index
+	}
+	parallel.Stretches(len(legs), partLength, func(start, end int) {
+		f.update(legs[startOfAsset(start):startOfAsset(end)], math.MaxInt, addWithinRange)
+	})
+}
 
 // Set replaces the figures of sorted accounts of one ledger, and returns how many differed. Once
 // the table has so many securities accounts it opens no more, and they count as empty.

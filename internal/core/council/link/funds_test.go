@@ -31,3 +31,25 @@ func TestReceiptsCannotGrowTheFundsPastTheirLimit(t *testing.T) {
 		t.Errorf("emptied accounts keep room for %d", cap(f[1]))
 	}
 }
+
+func TestALongMoveIsTheSumOfItsLegs(t *testing.T) {
+	var held, legs []protocol.Leg
+	// One asset has more accounts than a core takes at a time.
+	for asset, members := range []protocol.Member{70_000, 0, 3, 20_000, 20_000, 5} {
+		for m := range members {
+			account := protocol.AccountOf(m, protocol.Asset(asset))
+			if m%3 > 0 && asset < 5 {
+				held = append(held, protocol.Leg{Account: account, Amount: int64(m % 3)})
+			}
+			legs = append(legs, protocol.Leg{Account: account, Amount: 7})
+			if m%3 > 0 && asset < 5 {
+				legs[len(legs)-1].Amount = -1
+			}
+		}
+	}
+	f := FundsOf(held)
+	f.Move(legs)
+	if want, _ := protocol.AddLegs(held, legs); !slices.Equal(f.Legs(), want) {
+		t.Errorf("it leaves %d accounts, where %d are due, or other amounts", len(f.Legs()), len(want))
+	}
+}
