@@ -87,13 +87,13 @@ func (s streamedBook) blocks() int { return (s.rows/batchRows + s.shards - 1) / 
 // stream gives a tally all that an authority has before the cut, and says how long the tally took.
 // It returns a function that adds the rest, which is at least each shard's last 4,000 obligations.
 func (s streamedBook) stream(t *Tally) (finish func(), took time.Duration) {
+	late, took := s.streamEarly(t)
+	return func() { s.finish(t, late) }, took
+}
+
+// streamEarly is stream, and returns the late blocks.
+func (s streamedBook) streamEarly(t *Tally) (late [][]intake.Chunk, took time.Duration) {
 	blocks := s.blocks()
-	add := func(chunks []intake.Chunk) {
-		for shard, chunk := range chunks {
-			t.Add(shard, chunk)
-		}
-	}
-	var late [][]intake.Chunk
 	for height := range blocks {
 		chunks := s.block(height)
 		if height >= blocks-s.lateBlocks() {
@@ -101,15 +101,23 @@ func (s streamedBook) stream(t *Tally) (finish func(), took time.Duration) {
 			continue
 		}
 		began := time.Now()
-		add(chunks)
+		addBlocks(t, chunks)
 		took += time.Since(began)
 	}
-	return func() {
-		for _, chunks := range late {
-			add(chunks)
+	return late, took
+}
+
+func (s streamedBook) finish(t *Tally, late [][]intake.Chunk) {
+	addBlocks(t, late...)
+	addBlocks(t, slices.Repeat([]intake.Chunk{{Last: true}}, s.shards))
+}
+
+func addBlocks(t *Tally, blocks ...[]intake.Chunk) {
+	for _, chunks := range blocks {
+		for shard, chunk := range chunks {
+			t.Add(shard, chunk)
 		}
-		add(slices.Repeat([]intake.Chunk{{Last: true}}, s.shards))
-	}, took
+	}
 }
 
 // open tallies the whole book, so that funds can be made to suit it.

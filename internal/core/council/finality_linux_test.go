@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/core/council/link"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
@@ -117,7 +118,7 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	tally := c.NewTally()
 	tally.Heed(c.Marks())
 	n.step("begin", func() { tally.Begin(tally.Backlog().Open(c.records)) })
-	finish, _ := s.stream(tally)
+	late, _ := s.streamEarly(tally)
 	for shard := range s.shards {
 		tally.Reached(shard, n.height)
 	}
@@ -130,6 +131,13 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 		job.Stage(draft)
 		n.exchange(c.Resume(job))
 	})
+	n.step("mends", func() {
+		for len(late) > leastLate { // As the timetable has them, each when a third of the time has gone.
+			count := len(late) - max(leastLate, len(late)*2/3)
+			n.step("last-mend", func() { n.mend(tally, late[:count]) })
+			late = late[count:]
+		}
+	})
 	n.exchange(n.vote(protocol.BalanceCheckDue))
 	runtime.GC()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // Three nodes share this heap, so its collections would be like none of theirs.
@@ -139,7 +147,7 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	n.step("tally", func() {
 		n.vote(protocol.Cut)
 		tally.Heed(c.Marks())
-		finish()
+		s.finish(tally, late)
 	})
 	n.step("propose", func() {
 		job = c.Job()
@@ -167,12 +175,24 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	c.records.(*spilledRecords).spill()
 }
 
+// mend tallies some more blocks, and has the draft take them in.
+func (n *bareNetwork) mend(tally *Tally, blocks [][]intake.Chunk) {
+	n.height += uint64(len(blocks))
+	n.toCouncil(machine.Bulletin{Claim: n.c.NextDraftStep().Mend})
+	tally.Heed(n.c.Marks())
+	addBlocks(tally, blocks...)
+	for shard := range blocks[0] {
+		tally.Reached(shard, n.height)
+	}
+	tally.PassMark(tally.DraftDue()())
+}
+
 // steps are those of a cycle, in order.
-var steps = strings.Fields("begin draft stage tally propose record lock decide apply path conclude book snapshot")
+var steps = strings.Fields("begin draft stage mends last-mend tally propose record lock decide apply path conclude book snapshot")
 
 // BenchmarkCutToFinality gives the work of the three state machines in a market that is 3% short, once three cycles' failures are carried.
-// In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%. The path is from the cut to finality: begin, draft and
-// stage come before it, and the rest after. Give it -benchtime 1x, and -v to see each cycle.
+// In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%, of which mends take all but as much. The path is from the cut to finality: the
+// steps that are listed ahead of the tally come before it, and those behind the path after. Give it -benchtime 1x, and -v to see each cycle.
 func BenchmarkCutToFinality(b *testing.B) {
 	const members, securities, rushCycle, rushBlocks = 6000, 100_000, 5, 150
 	for _, rows := range []int{3e6, 30e6} {
