@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
@@ -311,51 +312,23 @@ func (q *inquest) examine(indexes []int32) {
 
 // bySecurity sorts the failures' indexes by security. It says where each security's
 // begin, and where the last end, and how many members a table needs for their parties.
-func (fs *failures) bySecurity() (order, starts []int32, members int) {
-	// Each part first counts its own failures by security, and is then told where its next of each goes.
-	type part struct {
-		next    []int32
-		members int
-	}
-	length := max(longStretch, len(fs.terms)/maxInquests+1)
-	parts := make([]part, len(fs.terms)/length+1)
-	parallel.Stretches(len(fs.terms), length, func(start, end int) {
-		var p part
+func (fs *failures) bySecurity() (order []int32, starts []int, members int) {
+	var securities int
+	var mu sync.Mutex
+	parallel.Stretches(len(fs.terms), longStretch, func(start, end int) {
+		var security protocol.Asset
+		var member protocol.Member
 		for i := start; i < end; i++ {
 			o := &fs.terms[i]
-			if missing := int(o.Security) + 1 - len(p.next); missing > 0 {
-				p.next = append(p.next, make([]int32, missing)...)
-			}
-			p.next[o.Security]++
-			p.members = max(p.members, int(o.Buyer)+1, int(o.Seller)+1)
+			security = max(security, o.Security)
+			member = max(member, o.Buyer, o.Seller)
 		}
-		parts[start/length] = p
+		mu.Lock()
+		defer mu.Unlock()
+		securities = max(securities, int(security)+1)
+		members = max(members, int(member)+1)
 	})
-	securities := 0
-	for _, p := range parts {
-		securities = max(securities, len(p.next))
-		members = max(members, p.members)
-	}
-	starts = make([]int32, securities+1)
-	for security := range securities {
-		end := starts[security]
-		for _, p := range parts {
-			if security < len(p.next) {
-				count := p.next[security]
-				p.next[security] = end
-				end += count
-			}
-		}
-		starts[security+1] = end
-	}
 	order = make([]int32, len(fs.terms))
-	parallel.Stretches(len(fs.terms), length, func(start, end int) {
-		next := parts[start/length].next
-		for i := start; i < end; i++ {
-			security := fs.terms[i].Security
-			order[next[security]] = int32(i)
-			next[security]++
-		}
-	})
+	starts = parallel.Group(len(order), securities, func(i int) int { return int(fs.terms[i].Security) }, func(i, at int) { order[at] = int32(i) })
 	return order, starts, members
 }

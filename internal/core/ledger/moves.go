@@ -42,20 +42,9 @@ func spreadOut(legs []protocol.Leg, members int) spread {
 
 // sortBy is a stable sort by a key below limit. It also returns where each key's legs end.
 func sortBy(legs []protocol.Leg, limit int, key func(protocol.Account) int) (sorted []protocol.Leg, ends []int) {
-	next := make([]int, limit+1)
-	for _, leg := range legs {
-		next[key(leg.Account)+1]++
-	}
-	for k := range limit {
-		next[k+1] += next[k]
-	}
 	sorted = make([]protocol.Leg, len(legs))
-	for _, leg := range legs {
-		k := key(leg.Account)
-		sorted[next[k]] = leg
-		next[k]++
-	}
-	return sorted, next[:limit]
+	starts := parallel.Group(len(legs), limit, func(i int) int { return key(legs[i].Account) }, func(i, at int) { sorted[at] = legs[i] })
+	return sorted, starts[1:]
 }
 
 // of returns a member's legs. One who joined after the spread was made has none.
