@@ -104,6 +104,8 @@ func (t *Tally) redraft(struck []uint32, request Request, members int, described
 		request.heedStop()
 		if described || t.draft.gaveUp {
 			fit = t.draft.describe()
+		} else {
+			t.draft.keepLists()
 		}
 		if !fit.Unsearched {
 			t.draft.listFailures()

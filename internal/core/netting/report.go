@@ -15,8 +15,10 @@ import (
 type report struct {
 	// blamed has, by side, the obligations that were out because that side's account could not cover them.
 	blamed [2]bitmap
-	// moved has the accounts whose levels may have changed since.
-	moved bitmap
+	// moved has the accounts whose levels may have changed since the lists were corrected, and unblamed those that may have before that, since the last blame.
+	moved, unblamed bitmap
+	// asked has those that are in wanted.
+	asked bitmap
 	// sellers is by stripe.
 	sellers []sellerNumbers
 	moves   list[protocol.Leg]
@@ -31,8 +33,8 @@ func (d *draft) describe() Fit {
 	fit := Fit{LeastLost: greaterLack([][2]Sum{d.lacks}), Panic: d.panics}
 	fit.Excluded, fit.Lost = d.blameAgain()
 	d.listMoved()
-	fit.Legs = d.moves.items
-	fit.Wanting = d.wanted.items
+	fit.Legs = d.moves.give()
+	fit.Wanting = d.wanted.give()
 	fit.Steps = d.steps
 	for member, cash := range d.assets[protocol.Cash].accounts {
 		// All that a member signed may have been struck since it spent its share.
@@ -43,6 +45,15 @@ func (d *draft) describe() Fit {
 	return fit
 }
 
+// keepLists takes the place of describe after a mend. It blames nobody, and leaves the cut only the accounts that move later.
+func (d *draft) keepLists() {
+	d.unblamed = d.unblamed.grown(d.count)
+	for w, word := range d.moved {
+		d.unblamed[w] |= word
+	}
+	d.listMoved()
+}
+
 // blameAgain is blame, but an obligation stays blamed on the same account for as long as that has not moved.
 func (d *draft) blameAgain() (shortfalls []Shortfall, lost Sum) {
 	for _, blamed := range d.blamed {
@@ -51,10 +62,16 @@ func (d *draft) blameAgain() (shortfalls []Shortfall, lost Sum) {
 		}
 	}
 	d.sellers = extended(d.sellers, d.out.stripes())
+	d.asked = d.asked.grown(d.count)
+	stale := d.unblamed.grown(d.count)
+	d.unblamed = nil
+	for w, word := range d.moved {
+		stale[w] |= word
+	}
 	return d.listShortfalls(d.sellers, func(position uint32, o *Obligation, seller uint32) protocol.Leg {
 		numbers := [2]uint32{payment: uint32(o.Buyer), delivery: seller}
 		for side, number := range numbers {
-			if d.blamed[side].has(position) && !d.moved.has(number) {
+			if d.blamed[side].has(position) && !stale.has(number) {
 				return protocol.Leg{Account: debited(o, side), Amount: amountOf(o, side) - d.standings[number].level.Capped()}
 			}
 			d.blamed[side].remove(position)
@@ -64,7 +81,9 @@ func (d *draft) blameAgain() (shortfalls []Shortfall, lost Sum) {
 		if short.Amount > 0 {
 			d.blamed[side].add(position)
 		}
-		d.touched.has.addShared(numbers[side])
+		if !d.Prompt || !d.asked.has(numbers[side]) { // Earlier versions count a step for each.
+			d.touched.has.addShared(numbers[side])
+		}
 		return short
 	})
 }
@@ -76,6 +95,10 @@ func (d *draft) listMoved() {
 		d.moved[w] |= word
 	}
 	numbers := d.moved.list()
+	d.asked = d.asked.grown(d.count)
+	for w, word := range d.moved {
+		d.asked[w] &^= word
+	}
 	clear(d.moved)
 	clear(d.touched.has)
 	corrections := make([]correction, len(numbers))
@@ -87,6 +110,9 @@ func (d *draft) listMoved() {
 		}
 		c := correction{name: v.name, leg: level.Plus(-v.funds).Capped()}
 		c.wanting = d.wanting.has(v.number) && search.SumOf(v.funds).Less(v.outflow)
+		if c.wanting {
+			d.asked.addShared(v.number)
+		}
 		corrections[part*surveyAccounts+counts[part]] = c
 		counts[part]++
 	})
@@ -110,13 +136,23 @@ type correction struct {
 	wanting bool
 }
 
-// A list is sorted by account. Its items are given away, so it is replaced and never changed.
-type list[T any] struct{ items, spare []T }
+// A list is sorted by account. Its items may have been given away, so it is replaced and never changed.
+type list[T any] struct {
+	items, spare []T
+	given        bool
+}
+
+func (l *list[T]) give() []T {
+	l.given = true
+	return slices.Clip(l.items)
+}
 
 // reserve makes room for a little more than the items, in memory that the host has handed over already.
 func (l *list[T]) reserve() {
-	l.spare = make([]T, len(l.items)+len(l.items)/16)
-	clear(l.spare)
+	if cap(l.spare) < len(l.items)+len(l.items)/32 {
+		l.spare = make([]T, len(l.items)+len(l.items)/16)
+		clear(l.spare)
+	}
 }
 
 // correct replaces or removes the item of each account that some sorted corrections name.
@@ -162,5 +198,8 @@ func (l *list[T]) correct(corrections []correction, nameOf func(T) protocol.Acco
 			at += copy(items[at:], unchanged)
 		}
 	})
-	*l = list[T]{items: slices.Clip(items)}
+	if l.given {
+		old = nil
+	}
+	*l = list[T]{items: items, spare: old}
 }
