@@ -77,7 +77,7 @@ type commitment struct {
 	shortfalls []netting.Shortfall
 	carry      carrying
 	lastTry    positionSet
-	// out has all that do not settle. unusual has those of them that need a whole ruling: the struck, those spared on their last try, and those that lacked nothing.
+	// out has all that do not settle. unusual has those of them that need a whole ruling: the struck, and those that lacked nothing.
 	out, unusual positionSet
 }
 
@@ -106,11 +106,6 @@ func (d *due) newCommitment(shortfalls []netting.Shortfall, carry carrying) *com
 	for _, position := range d.struck {
 		c.out.add(int(position))
 		c.unusual.add(int(position))
-	}
-	for _, s := range carry.spared {
-		if c.isLastTry(int(s.position)) {
-			c.unusual.add(int(s.position))
-		}
 	}
 	return c
 }
@@ -145,7 +140,7 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 				short := c.shortfallAt(position)
 				c.ruleOn(&whole, ref, position, short == nil, short, c.carry)
 				add(&whole)
-			case c.isLastTry(position):
+			case c.isLastTry(position) && !c.goesOn(position):
 				tree.List(ref, false, protocol.Shortfall)
 			case !isOld:
 				tree.List(ref, true, protocol.OK)
@@ -161,6 +156,16 @@ func (c *commitment) isLastTry(position int) bool {
 	}
 	timing := c.dates.timingAt(position)
 	return c.expired(&note{last: timing.last, repo: timing.repo}, c.cycle, c.carry)
+}
+
+// goesOn reports whether an obligation is spared on its last try. Even that does not save one whose tries an amendment has cut short.
+func (c *commitment) goesOn(position int) bool {
+	if c.carry.spared.charged(position) == 0 {
+		return false
+	}
+	n := c.Tally.noteAt(position)
+	c.carry.apply(&n, position)
+	return !c.expired(&n, c.firstCycleAt(position), c.carry)
 }
 
 // shortfallAt returns nil unless netting left the obligation out.

@@ -112,6 +112,7 @@ func (n *bareNetwork) step(name string, work func()) {
 // play settles a book, of which all but the last few blocks are drafted.
 func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	c := n.c
+	clear(n.took)
 	n.fund(held)
 	n.height = uint64(s.blocks() - s.lateBlocks() - 1)
 	n.exchange(n.toCouncil(machine.Bulletin{Claim: c.NextDraftStep().Vote}))
@@ -191,7 +192,8 @@ func (n *bareNetwork) mend(tally *Tally, blocks [][]intake.Chunk) {
 var steps = strings.Fields("begin draft stage mends last-mend tally propose record lock decide apply path conclude book snapshot")
 
 // BenchmarkCutToFinality gives the work of the three state machines in a market that is 3% short, once three cycles' failures are carried.
-// In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%, of which mends take all but as much. The path is from the cut to finality: the
+// In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%, of which mends take all but as much. An outage
+// disturbs the sixth. The path is from the cut to finality: the
 // steps that are listed ahead of the tally come before it, and those behind the path after. Give it -benchtime 1x, and -v to see each cycle.
 func BenchmarkCutToFinality(b *testing.B) {
 	const members, securities, rushCycle, rushBlocks = 6000, 100_000, 5, 150
@@ -200,23 +202,24 @@ func BenchmarkCutToFinality(b *testing.B) {
 		b.Run(strconv.Itoa(rows/1e6)+"M", func(b *testing.B) {
 			n := newBareNetwork(b, cast.WithSize(members, securities), func(g *protocol.Genesis) { g.Shards = shards })
 			market, fund := books.Short(rows, members, securities)
-			for cycle := 1; cycle <= rushCycle; cycle++ {
+			for cycle := 1; cycle <= rushCycle+1; cycle++ {
 				book := books.Stream{Rows: rows, Batch: func(number int) []netting.Obligation { return market.Batch(number + (cycle-1)*rows/batchRows) }}
 				s := sharded(book, shards)
 				if cycle == rushCycle {
 					s.late = rushBlocks
+				} else if cycle > rushCycle {
+					n.toCouncil(machine.Bulletin{Claim: n.c.governance.ClockVote(protocol.Away, uint64(cycle))})
 				}
 				n.play(s, link.Funds(fund(book)))
 				story := n.c.Cycle(uint64(cycle))
-				if len(story.Attempts) != 1 || n.ledgers[protocol.TitleNet].Settled() != uint64(cycle) {
+				if len(story.Attempts) != 1 || n.ledgers[protocol.TitleNet].Settled() != uint64(cycle) || story.Disturbed != (cycle > rushCycle) {
 					b.Fatal("the first attempt did not commit")
 				}
 				b.Logf("cycle %d: %d failed, %d legs;%s", cycle, story.Carried+story.Rejected, story.Attempts[0].Proposal.Legs, n.times())
-				if cycle == rushCycle-1 {
-					b.ReportMetric(n.took["path"].Seconds()*1000, "path-ms")
+				if name := map[int]string{rushCycle - 1: "path-ms", rushCycle: "rush-path-ms", rushCycle + 1: "outage-path-ms"}[cycle]; name != "" {
+					b.ReportMetric(n.took["path"].Seconds()*1000, name)
 				}
 			}
-			b.ReportMetric(n.took["path"].Seconds()*1000, "rush-path-ms")
 		})
 	}
 }

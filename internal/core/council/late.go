@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
@@ -86,17 +88,27 @@ func lateKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{
 // carrying says how long an attempt lets undated obligations be carried.
 type carrying struct {
 	cycles uint64
-	spared []sparing // by position
+	spared spared
 	// crowded says that it would have spared more, if there had been places.
 	crowded bool
 	// swept has the dated ones that it settles without a turn.
 	swept sweptSet
 }
 
-// A sparing names an obligation that an attempt spares, and the party to which its place is charged.
-type sparing struct {
-	position uint32
-	charged  protocol.Party
+// spared has the positions of the obligations that an attempt spares, by the party to which the place is charged. Both are nil if it may spare none.
+type spared struct{ toBuyer, toSeller positionSet }
+
+// charged returns zero for an obligation that is not spared.
+func (s *spared) charged(position int) protocol.Party {
+	switch {
+	case s.toBuyer == nil:
+		return 0
+	case s.toBuyer.has(position):
+		return protocol.BuyerParty
+	case s.toSeller.has(position):
+		return protocol.SellerParty
+	}
+	return 0
 }
 
 // carrying returns that of the last attempt.
@@ -129,116 +141,167 @@ func (c *Council) sparesFrom(disturbed bool) uint64 {
 
 // apply brings the note of the obligation at a position up to date.
 func (c carrying) apply(n *note, position int) {
-	if i, found := slices.BinarySearchFunc(c.spared, uint32(position), func(s sparing, position uint32) int {
-		return cmp.Compare(s.position, position)
-	}); found {
+	if charged := c.spared.charged(position); charged != 0 {
 		n.spared++
-		n.charged = c.spared[i].charged
+		n.charged = charged
 	}
 }
 
 // places counts the spared obligations that members have signed, or those that venues have sent.
 type places struct {
 	all      int64
-	byMember map[protocol.Member]int64
+	byMember []int64
+}
+
+func (p *places) of(member protocol.Member) *int64 {
+	if missing := int(member) + 1 - len(p.byMember); missing > 0 {
+		p.byMember = append(p.byMember, make([]int64, missing)...)
+	}
+	return &p.byMember[member]
 }
 
 func (p *places) take(member protocol.Member) {
-	if p.byMember == nil {
-		p.byMember = map[protocol.Member]int64{}
-	}
 	p.all++
-	p.byMember[member]++
+	*p.of(member)++
 }
 
-func partyTo(terms netting.Obligation, party protocol.Party) protocol.Member {
+// An applicant is an undated obligation that is short or held.
+type applicant struct {
+	position      uint32
+	buyer, seller protocol.Member
+	// charged is zero unless it has a place already. Both parties are at fault if netting's budget left it out.
+	charged, atFault protocol.Party
+	bundled          bool
+	turn             uint8
+}
+
+// These say in which pass an applicant asks to be spared.
+const (
+	never = iota
+	firstTurn
+	secondTurn
+)
+
+func (a *applicant) member(party protocol.Party) protocol.Member {
 	if party == protocol.SellerParty {
-		return terms.Seller
+		return a.seller
 	}
-	return terms.Buyer
+	return a.buyer
 }
 
-// eachUndatedFailure visits, oldest first, the undated obligations that are short or held, and says who is at fault.
-// Both parties are if netting's budget left the obligation out.
-func (d *due) eachUndatedFailure(shortfalls []netting.Shortfall, visit func(position int, n *note, terms netting.Obligation, atFault protocol.Party)) {
-	var n note
-	for held := d.held; len(shortfalls)+len(held) > 0; {
-		var short netting.Shortfall
-		if len(held) == 0 || len(shortfalls) > 0 && shortfalls[0].Index < int(held[0]) {
-			short = shortfalls[0]
-			shortfalls = shortfalls[1:]
-		} else {
-			short.Index = int(held[0])
-			held = held[1:]
+// applicants lists them in parts, oldest first. There may be millions between the cut-off and finality, so it reads them on all cores.
+func (d *due) applicants(shortfalls []netting.Shortfall, first []uint32, from uint64) [][]applicant {
+	parts := make([][]applicant, d.rows.Len()/longStretch+1)
+	parallel.Stretches(d.rows.Len(), longStretch, func(start, end int) {
+		shortBefore := func(position int) int {
+			return sort.Search(len(shortfalls), func(i int) bool { return shortfalls[i].Index >= position })
 		}
-		n = d.noteAt(short.Index)
-		if n.dated() {
-			continue
+		heldBefore := func(position int) int {
+			return sort.Search(len(d.held), func(i int) bool { return int(d.held[i]) >= position })
 		}
-		terms, atFault := d.rows.Terms(short.Index), protocol.BuyerParty
-		switch {
-		case short.ShortfallAmount == 0:
-			atFault = cmp.Or(n.heldBy, protocol.BothParties)
-		case short.Account.Member() == terms.Seller:
-			atFault = protocol.SellerParty
+		short, held := shortfalls[shortBefore(start):shortBefore(end)], d.held[heldBefore(start):heldBefore(end)]
+		part := make([]applicant, 0, len(short)+len(held))
+		for len(short)+len(held) > 0 {
+			var next netting.Shortfall
+			if len(held) == 0 || len(short) > 0 && short[0].Index < int(held[0]) {
+				next = short[0]
+				short = short[1:]
+			} else {
+				next.Index = int(held[0])
+				held = held[1:]
+			}
+			if n := d.noteAt(next.Index); !n.dated() {
+				part = append(part, d.applicant(&next, &n, first, from))
+			}
 		}
-		visit(short.Index, &n, terms, atFault)
+		parts[start/longStretch] = part
+	})
+	return parts
+}
+
+func (d *due) applicant(short *netting.Shortfall, n *note, first []uint32, from uint64) applicant {
+	terms := d.rows.Terms(short.Index)
+	a := applicant{
+		position: uint32(short.Index), buyer: terms.Buyer, seller: terms.Seller,
+		charged: n.charged, atFault: protocol.BuyerParty, bundled: d.venueAt(short.Index) != 0,
 	}
+	switch {
+	case short.ShortfallAmount == 0:
+		a.atFault = cmp.Or(n.heldBy, protocol.BothParties)
+	case short.Account.Member() == terms.Seller:
+		a.atFault = protocol.SellerParty
+	}
+	switch _, listed := slices.BinarySearch(first, a.position); {
+	case n.spared == math.MaxUint32:
+		a.turn = never
+	case listed:
+		a.turn = firstTurn
+	case d.firstCycleAt(short.Index) >= from:
+		a.turn = secondTurn
+	}
+	return a
 }
 
 // spare chooses what a cycle spares, of those at some sorted positions, and then of all others from some first cycle on. It takes
 // all that have a place already, and the others oldest first while there is room. So lateness only ever adds to what is spared.
-func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, from uint64, room protocol.Division) (spared []sparing, crowded bool) {
+func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, from uint64, room protocol.Division) (_ spared, crowded bool) {
 	var signed, bundled places
-	placesOf := func(position int) *places {
-		if d.venueAt(position) != 0 {
-			return &bundled
+	applicants := d.applicants(shortfalls, first, from)
+	each := func(visit func(*applicant, *places)) {
+		for _, part := range applicants {
+			for i := range part {
+				if part[i].bundled {
+					visit(&part[i], &bundled)
+				} else {
+					visit(&part[i], &signed)
+				}
+			}
 		}
-		return &signed
 	}
-	d.eachUndatedFailure(shortfalls, func(position int, n *note, terms netting.Obligation, _ protocol.Party) {
-		if n.charged != 0 {
-			placesOf(position).take(partyTo(terms, n.charged))
+	each(func(a *applicant, p *places) {
+		if a.charged != 0 {
+			p.take(a.member(a.charged))
 		}
 	})
-	pass := func(wanted bool) {
-		d.eachUndatedFailure(shortfalls, func(position int, n *note, terms netting.Obligation, atFault protocol.Party) {
-			if _, listed := slices.BinarySearch(first, uint32(position)); listed != wanted || n.spared == math.MaxUint32 || !listed && d.firstCycleAt(position) < from {
+	s := spared{toBuyer: newPositionSet(d.rows.Len()), toSeller: newPositionSet(d.rows.Len())}
+	pass := func(turn uint8) {
+		each(func(a *applicant, p *places) {
+			if a.turn != turn {
 				return
 			}
-			if charged := placesOf(position).find(n, terms, atFault, room); charged != 0 {
-				spared = append(spared, sparing{position: uint32(position), charged: charged})
-			} else {
+			switch p.find(a, room) {
+			case protocol.BuyerParty:
+				s.toBuyer.add(int(a.position))
+			case protocol.SellerParty:
+				s.toSeller.add(int(a.position))
+			default:
 				crowded = true
 			}
 		})
 	}
 	if len(first) > 0 {
-		pass(true)
+		pass(firstTurn)
 	}
-	if from != sparesNone {
-		pass(false)
-	}
-	slices.SortFunc(spared, func(a, b sparing) int { return cmp.Compare(a.position, b.position) })
-	return spared, crowded
+	pass(secondTurn)
+	return s, crowded
 }
 
 // find returns the party that is charged for an obligation's place, or zero if there is none for it.
-func (p *places) find(n *note, terms netting.Obligation, charged protocol.Party, room protocol.Division) protocol.Party {
-	if n.charged != 0 {
-		return n.charged
+func (p *places) find(a *applicant, room protocol.Division) protocol.Party {
+	if a.charged != 0 {
+		return a.charged
 	}
+	charged := a.atFault
 	if charged == protocol.BothParties {
 		charged = protocol.BuyerParty
-		if p.byMember[terms.Seller] < p.byMember[terms.Buyer] {
+		if ofSeller := *p.of(a.seller); ofSeller < *p.of(a.buyer) {
 			charged = protocol.SellerParty
 		}
 	}
-	member := partyTo(terms, charged)
-	if room.Room(p.all, p.byMember[member]) <= 0 {
+	if room.Room(p.all, *p.of(a.member(charged))) <= 0 {
 		return 0
 	}
-	p.take(member)
+	p.take(a.member(charged))
 	return charged
 }
 
@@ -259,7 +322,7 @@ func (c *Council) spareMore(carry carrying) (stands bool) {
 	s := c.settling
 	proposed := s.carry
 	s.carry = carry
-	if len(s.carry.spared) == 0 {
+	if s.carry.spared.toBuyer == nil {
 		return true
 	}
 	_, _, carried := c.due().kept(s.fit.Excluded, proposed)

@@ -1,10 +1,12 @@
 package council
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
@@ -183,7 +185,7 @@ func (c *Council) debt() (owed debt) {
 	// If the outage reaches the end of the day, a venue's trade that fails may keep its room through the last day of another.
 	endsDay := d.cycle < c.away.last && d.nextDay == d.dates.day && c.net.Day(c.away.last+1) > d.dates.day
 	endsDay = endsDay && (!c.rules.Reprieves() || d.room.HasWaiters()) // That other draws on an allowance, unless it is queued.
-	fail := func(position int) {
+	fail := func(owed *debt, position int) {
 		n, first := d.Tally.noteAt(position), d.firstCycleAt(position)
 		s.carry.apply(&n, position)
 		ends := d.expired(&n, first, s.carry)
@@ -203,11 +205,20 @@ func (c *Council) debt() (owed debt) {
 			owed.lastDay = Span{First: d.cycle, Last: d.cycle}
 		}
 	}
-	for _, short := range s.fit.Excluded {
-		fail(short.Index)
+	parts := make([]debt, len(s.fit.Excluded)/leastStretch+1)
+	parallel.Stretches(len(s.fit.Excluded), leastStretch, func(start, end int) {
+		for _, short := range s.fit.Excluded[start:end] {
+			fail(&parts[start/leastStretch], short.Index)
+		}
+	})
+	for _, part := range parts {
+		owed.lastDay = cmp.Or(part.lastDay, owed.lastDay)
+		if part.tries.Last >= owed.tries.Last {
+			owed.tries = part.tries
+		}
 	}
 	for _, position := range d.held {
-		fail(int(position))
+		fail(&owed, int(position))
 	}
 	if s.sweep.unfunded && d.cycle <= c.away.last {
 		owed.lastDay = Span{First: d.cycle, Last: d.cycle}
