@@ -52,9 +52,11 @@ func (c *carried) countDated() map[intake.Holder]int64 {
 		some := map[intake.Holder]int64{}
 		for position := start; position < end; position++ {
 			if n := c.note(position); n.dated() {
-				shard, venue, terms := c.ref(position).Shard, c.venue(position), c.terms(position)
+				holder := intake.Holder{Shard: c.ref(position).Shard, Venue: c.venue(position)}
+				terms := c.terms(position)
 				for _, member := range [...]protocol.Member{terms.Buyer, terms.Seller, intake.AllMembers} {
-					some[intake.Holder{Shard: shard, Venue: venue, Member: member}]++
+					holder.Member = member
+					some[holder]++
 				}
 			}
 		}
