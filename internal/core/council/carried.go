@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/narrow"
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/intake"
@@ -125,9 +126,11 @@ func (c *carried) tally(limits netting.Limits) *netting.Tally {
 	t := netting.NewTally(limits, nil)
 	for first := 0; first < c.len(); first += listLength {
 		list := make([]netting.Obligation, min(listLength, c.len()-first))
-		for i := range list {
-			list[i] = c.terms(first + i)
-		}
+		parallel.Stretches(len(list), leastStretch, func(start, end int) {
+			for i := start; i < end; i++ {
+				list[i] = c.terms(first + i)
+			}
+		})
 		t.AddCarried(list)
 	}
 	return t

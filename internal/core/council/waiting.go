@@ -97,6 +97,32 @@ func (w *waiting) shift(x *exposure.Counts, r *lots.Row, count int64, by func(*e
 	}
 }
 
+// shiftAll is shift for each of some carried obligations. A day's first cycle may have millions, so each core adds up a part.
+func (w *waiting) shiftAll(x *exposure.Counts, c *carried, sign int64, by func(*exposure.Sums, exposure.Sums)) {
+	const mostParts = 16
+	length := max(longStretch, c.len()/mostParts+1)
+	parts := make([]waiting, (c.len()+length-1)/length)
+	parallel.Stretches(c.len(), length, func(start, end int) {
+		for position := start; position < end; position++ {
+			e := c.at(position)
+			parts[start/length].load(x, new(e.row()))
+		}
+	})
+	for _, part := range parts {
+		for venue, members := range part.loads {
+			for member, more := range members {
+				l := w.loads.At(protocol.Venue(venue), protocol.Member(member))
+				l.count += sign * more.count
+				by(&l.sums, more.sums)
+				by(&l.dequeued, more.dequeued)
+			}
+		}
+		for holder, count := range part.closes.all {
+			*w.closes.at(holder.Shard, holder.Member) += sign * count
+		}
+	}
+}
+
 // An Opening is what a cycle tries of all that earlier cycles left open, and what goes on waiting.
 type Opening struct {
 	carried carried
@@ -148,12 +174,8 @@ func (b *Backlog) draw(records machine.Records) Opening {
 	o.carried = book.after.packed
 	o.waiting.ownLoads()
 	x := &exposure.Counts{Net: b.net.network()}
-	for _, e := range b.carried.all() {
-		o.waiting.load(x, new(e.row()))
-	}
-	for _, e := range o.carried.all() {
-		o.waiting.unload(x, new(e.row()))
-	}
+	o.waiting.shiftAll(x, &b.carried, 1, (*exposure.Sums).Add)
+	o.waiting.shiftAll(x, &o.carried, -1, (*exposure.Sums).Subtract)
 	return o
 }
 
