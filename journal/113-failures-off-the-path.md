@@ -17,3 +17,34 @@ In the fourth cycle of `BenchmarkCutToFinality`, with 30 million rows and 3.66 m
 | **Record only the position and the side of each exclusion** | Chosen. The audit always worked out the amount to check it. One check byte keeps its finding exact to the position. |
 
 The commit still builds the tree from whole rulings, and asserts that it is the proposal's. The audit builds it a third way.
+
+## Three more passes that we had not counted
+
+- **Mends left the lists of legs to the cut.** After a rush, the cut corrected every account that 4.5 million rows had moved, and sorted the new ones on one core. That was 0.24 s of a proposal of 0.49. Each mend now corrects the lists, into the memory of the last.
+- **A late or disturbed cycle** read every failure twice to choose whom to spare, and once more to see whether it owed time, all on one core. It now reads them on all cores into 16 bytes each, and only deals the places in order. What is spared is two bitmaps.
+- Two scans for failures that lack nothing, of 88 MB each, now use all cores.
+
+## What each change gains
+
+`BenchmarkCutToFinality`, on four cores of a host whose load was between 30 and 450, in single runs. So trust the processor times, which come from profiles of the fourth cycle at 30 million.
+
+| | before | after |
+| --- | --- | --- |
+| blame, processor-seconds | 0.60 | 0.26 |
+| the tree, processor-seconds | 0.45 | 0.11 |
+| recording the choice, ms | 59 | 29 |
+| the path, ms | 452 | 240 |
+| the path of a disturbed cycle at 3 million, ms | 302 | 108 |
+
+We had guessed 25 ns for a failure's blame, and it takes 70. A new failure's row is a cache miss, and so is the level of each seller's account.
+Keeping the last list of shortfalls would spare the accounts that have not moved, for 24 bytes more for each failure. It was not built, since a rush moves the accounts that have most of them.
+
+## A day's trades that fall due
+
+The 7.9 s of [entry 74](74-the-market-at-full-size.md) were with cycles of 500 ms, in which nothing can come before the cut. A tally draws what falls due half a second after the last commit, and the timetable drafts a large book early, so no new mechanism was needed.
+`BenchmarkFallingDue` has 11.5 million fall due. It took 4.5 s to draw and tally them, 0.5 s for the draft, and **101 ms from the cut to finality**. Nearly all of that is the tree, which must list each one.
+A cycle that puts 40,000 by while 11.5 million wait took 5 ms. One that also tries 349,000 dated failures again took 24.
+
+So a network needs cycles of about 15 s to have the draft in time. After an outage across midnight, the draw is still on the path.
+
+**The slow cycles beside 35 million that wait are not explained.** We played 7.3 million on 15 processes and four busy cores. The cycles took 0.1 to 1.7 s with no trend, and 34 to 84 ms once intake had ended, with all 7.3 million waiting. We stopped it before its record was checked.

@@ -125,7 +125,8 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [109 Where the time goes](109-where-the-time-goes.md) | Measure each phase on 15 hosts before choosing what to speed up | Guess from one host | 30 million are final in 1.4 s, 29 s with a new issue, and 307 s after a false outage. | 889bd1e9 |
 | [109a The close of a record day](109a-the-close-of-a-record-day.md) | An earlier run on 15 hosts, with faults | An earlier draft and a wider window | Finality was 2.3 to 24 s. | 0579c5ac |
 | [110 The ground of version 4](110-the-ground-of-version-4.md) | Pin old netting by digests, list excuses in the audit, and probe for outdated peers | Keep each search for ever; a mark in the handshake | The digests run 94% of netting. | 889bd1e9 |
-| [113 Failures off the path](113-failures-off-the-path.md) | List an open trade in the tree only in its first cycle and its last, and record only the side that each exclusion blames | A bitmap, and a tree that is attested after the commit | Proofs keep their format. | |
+| [113 Failures off the path](113-failures-off-the-path.md) | List an open trade in the tree only in its first cycle and its last, and record only the side that each exclusion blames | A bitmap, and a tree that is attested after the commit | The path at 30 million fell from 452 ms to 240, and proofs keep their format. | 9e8596e1 |
+| [114 Long locks and the conclusion](114-long-locks-and-the-conclusion.md) | Send a long lock as fragments of an erasure code, and conclude on all cores | Stages at every mend; a vote that concludes the cycle | A long lock is ordered in 56 ms, against 106. The next block still waits for the conclusion. | d3642fa3 |
 | [121 Repos](121-repos.md) | End an open in the cycle before its close, and key lots by the close's time, so that the council keeps no link | A search for each due close's open; a close that rides on its open; a time in each row of a lot (all reasoned) | A day with 5 million repos has 20 ms to the lock, and 0.5 s after midnight's cut. | |
 | [122 Repos and old readers](122-repos-and-old-readers.md) | Turn a close's parties, and refuse a reader that has not said that it knows repos | Showing two parts of a sale; a kind that old programs ignore (both reasoned) | 68e3ceba's commands are refused, or shown nothing. | |
 | [117 Heads offered unasked](117-heads-offered-unasked.md) | Sign each block when the log has it, and save heads in two slots with one sync | Offering at the shard (built); keepers that put heads together (reasoned) | A lone deposit: 35 ms to 9 | |

@@ -474,3 +474,5 @@ The tests of unread responses give their scheduler so many cores that no call wa
 - Pinned to version 3, with new ones for version 4 in `reprieve_test.go`: six tests of waits in `council/outage_test.go`, two histories in `audit/outages_test.go`, `TestTheCutOfALastTryWaitsForTheTimeThatIsOwed`, and the last try in `TestAThirdAttemptCommitsThoughNodesAreKilledOnTheWay`.
 - `TestABacklogSparesNoTradeOfADefaulter`, the many days' books, the governance tests' `timelyFrom`, `korvane check` and the independent judge count the extra try. The judge counts it exactly, and no longer excuses an abort by an earlier cycle's outage.
 - The scene of dusk expects a revocation to beat a thief only after an outage that is as long as the wait for it.
+
+`TestACycleSettlesThoughAReplicaStopsReadingTheCallsForALongReceipt` is pinned to version 3, with nothing else changed. From version 4 its receipt comes [in fragments](../114-long-locks-and-the-conclusion.md), so it would make no call. That has had no second reader.
