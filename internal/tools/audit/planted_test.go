@@ -148,7 +148,8 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is a close, and is not rejected with its open": {
 			{"../../core/council/repos.go", "if !d.dates.anyLeg && d.withdrawn == 0 {", "if true {"},
 		},
-		"is a close, and is due or ended before its open has settled": {
+		// A close that falls due at midnight, and not at its time, upsets which legs a cycle tries.
+		"is not tried, though its settlement date has come": {
 			plant.WithoutAssertions("../../core/council"),
 			{"../../core/lots/repo.go", "Moment{Day: date, MS: r.from()}", "Moment{Day: date}"},
 		},
