@@ -26,7 +26,7 @@ type boundedCodec struct {
 }
 
 // UnmarshalRead implements connect.Codec.
-func (c boundedCodec) UnmarshalRead(_ context.Context, src io.Reader, message any) error {
+func (c boundedCodec) UnmarshalRead(ctx context.Context, src io.Reader, message any) error {
 	buffer, buffered := src.(*bytes.Buffer)
 	if !buffered {
 		buffer = new(bytes.Buffer)
@@ -36,8 +36,17 @@ func (c boundedCodec) UnmarshalRead(_ context.Context, src io.Reader, message an
 	}
 	data, decoded := buffer.Next(buffer.Len()), message.(proto.Message)
 	proto.Reset(decoded)
+	if pages, ok := ctx.Value(equalPagesKey{}).(*equalPages); ok {
+		if page, ok := message.(*pb.GetOutcomesResponse); ok {
+			return pages.decode(data, page, func() error { return c.decode(data, page) })
+		}
+	}
+	return c.decode(data, decoded)
+}
+
+func (c boundedCodec) decode(data []byte, decoded proto.Message) error {
 	left := allowance{fields: c.maxFields(), parts: maxPartsInResponse, items: maxItemsInResponse}
-	if response, ok := message.(*pb.SubmitResponse); ok {
+	if response, ok := decoded.(*pb.SubmitResponse); ok {
 		response.Answers, data = takeAnswers(data)
 		left.fields -= len(response.Answers)
 	}

@@ -376,10 +376,12 @@ type shardPage struct {
 // agreeOnPage returns the page that three authorities give. If they say that it is early, one of
 // them may only be lagging, so that is no more than a reason to ask again.
 func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(context.Context, *node, *pb.Pass) (pageMessage, error)) (shardPage, error) {
+	pages := new(equalPages)
+	ctx = context.WithValue(ctx, equalPagesKey{}, pages)
 	p := poll[shardPage]{
 		client: h.client, group: protocol.Council, shard: new(int(shard)), pace: &h.client.pagePace, rows: 1, need: believed(protocol.Council),
 		same: func(a, b shardPage) bool {
-			return a.early == b.early && a.next == b.next && a.unlisted == b.unlisted && slices.EqualFunc(a.outcomes, b.outcomes, Outcome.Equal)
+			return a.early == b.early && a.next == b.next && a.unlisted == b.unlisted && sameOutcomes(a.outcomes, b.outcomes)
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[shardPage], error) {
 			authToken, err := h.authToken(n)
@@ -392,28 +394,33 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 			}
 			next := m.GetNext()
 			page := shardPage{
-				outcomes: make([]Outcome, len(m.GetOutcomes())),
+				outcomes: pages.convert(m.GetOutcomes(), shard),
 				next:     Cursor{Cycle: next.GetCycle(), Shard: shard, FirstCycle: next.GetFirstCycle(), Row: next.GetRow()},
 				early:    m.GetEarly(),
 			}
 			if outcomes, ok := m.(*pb.GetOutcomesResponse); ok {
 				page.unlisted = outcomes.GetUnlisted()
 			}
-			for i, outcome := range m.GetOutcomes() {
-				o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())
-				page.outcomes[i] = Outcome{
-					BuyerReference: outcome.GetBuyerReference(), SellerReference: outcome.GetSellerReference(), OnHoldSince: outcome.GetOnHoldSince(),
-					Identity: api.ToIdentity(o), Terms: api.ToTerms(o), PartOf: api.ToPartOf(outcome.GetPartOf()), Status: status, Next: Cursor{
-						Cycle:      status.Cycle,
-						Shard:      shard,
-						FirstCycle: status.FirstCycle,
-						Row:        outcome.GetRow() + 1,
-					},
-				}
-			}
 			return []ballot[shardPage]{{value: page, need: believed(protocol.Council)}}, nil
 		},
 	}
 	got, err := p.run(ctx)
 	return got[0], err
+}
+
+func toOutcomes(messages []*pb.Outcome, shard uint32) []Outcome {
+	outcomes := make([]Outcome, len(messages))
+	for i, outcome := range messages {
+		o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())
+		outcomes[i] = Outcome{
+			BuyerReference: outcome.GetBuyerReference(), SellerReference: outcome.GetSellerReference(), OnHoldSince: outcome.GetOnHoldSince(),
+			Identity: api.ToIdentity(o), Terms: api.ToTerms(o), PartOf: api.ToPartOf(outcome.GetPartOf()), Status: status, Next: Cursor{
+				Cycle:      status.Cycle,
+				Shard:      shard,
+				FirstCycle: status.FirstCycle,
+				Row:        outcome.GetRow() + 1,
+			},
+		}
+	}
+	return outcomes
 }

@@ -1,8 +1,13 @@
 package main
 
 import (
+	"archive/tar"
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"time"
 
@@ -31,6 +36,29 @@ var figures = []figure{
 	{name: "exceptions", times: 3, do: func(ctx context.Context, d *day) (int, error) {
 		a, err := d.gateway.call(ctx, "ListOutcomes", `{"exceptionsOnly": true}`)
 		return 0, expect(err, "exceptions", len(a.Outcomes), 0)
+	}},
+	{name: "csv", times: 3, do: func(ctx context.Context, d *day) (rows int, _ error) {
+		err := d.gateway.do(ctx, http.MethodGet, "/statements/outcomes.csv?day="+time.Now().UTC().Format(time.DateOnly), "", "", func(r io.Reader) error {
+			lines := bufio.NewScanner(r)
+			lines.Buffer(make([]byte, 1<<20), 1<<20)
+			for lines.Scan() {
+				rows++
+			}
+			return lines.Err()
+		})
+		return rows, expect(err, "rows", rows, 1+*trades)
+	}},
+	{name: "sese.024", times: 1, do: func(ctx context.Context, d *day) (messages int, _ error) {
+		err := d.gateway.do(ctx, http.MethodGet, "/statements/sese.024.tar?day="+time.Now().UTC().Format(time.DateOnly), "", "", func(r io.Reader) error {
+			for archive := tar.NewReader(bufio.NewReaderSize(r, 1<<20)); ; messages++ {
+				if _, err := archive.Next(); errors.Is(err, io.EOF) {
+					return nil
+				} else if err != nil {
+					return err
+				}
+			}
+		})
+		return messages, expect(err, "messages", messages, *trades)
 	}},
 	{name: "search", times: 2, do: func(ctx context.Context, d *day) (int, error) {
 		a, err := d.gateway.call(ctx, "SearchTrades", `{"text": "T7"}`)

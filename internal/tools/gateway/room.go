@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectgzip"
@@ -44,7 +45,7 @@ func newRoom() room {
 // request would hold up the others on its connection.
 func (all room) within(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == gatewayv1connect.GatewayServiceGetStatementProcedure {
+		if r.URL.Path == gatewayv1connect.GatewayServiceGetStatementProcedure || strings.HasPrefix(r.URL.Path, statementsPath) {
 			if !all.statements.TryAcquire(1) {
 				_ = errorWriter.Write(w, r, noRoom("statements")) // It fails only if the caller has gone.
 				return

@@ -120,6 +120,7 @@ func (g *Gateway) routes(sessions *site.Sessions) http.Handler {
 	mux.Handle("/"+gatewayv1connect.GatewayServiceName+"/", g.forCallers(sessions, room.within(procedures)))
 	mux.Handle("POST /iso20022", g.forCallers(sessions, room.within(g.serveXML(Instruct, g.takeMessage))))
 	mux.Handle("GET /iso20022", g.forCallers(sessions, g.serveXML(Read, g.advise)))
+	mux.Handle("GET "+statementsPath+"{file}", g.forCallers(sessions, room.within(http.HandlerFunc(g.download))))
 	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeContent(w, r, "openapi.json", time.Time{}, bytes.NewReader(gw.OpenAPI))
 	})

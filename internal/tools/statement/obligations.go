@@ -113,7 +113,7 @@ func (s *Statement) confirmation(w io.Writer, o *client.Outcome, final time.Time
 	}
 	return s.newMessage(w, "sese.025.001.11", "SctiesSttlmTxConf").finish(
 		tree("TxIdDtls", t.ownID, t.reference, t.direction, t.payment, t.commonID, t.pool),
-		tree("TradDtls", t.date, effective),
+		tree("TradDtls", t.date, s.intendedDate(o), effective),
 		t.security, tree("QtyAndAcctDtls", s.quantity("SttldQty/Qty", o.ISIN, o.Quantity), t.account),
 		t.kind, t.deliverer, t.receiver, s.price("SttldAmt", o), t.exact)
 }

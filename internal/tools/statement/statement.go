@@ -5,6 +5,7 @@ package statement
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,6 +91,10 @@ type Statement struct {
 	ExceptionsOnly bool
 	// Dir is the folder to write in.
 	Dir string
+	// Sink, unless it is nil, takes each file in place of that folder. It calls write once.
+	Sink func(name string, write func(io.Writer) error) error
+	// From, unless it is zero, is where in the period outcomes begin.
+	From client.Cursor
 	// BICs has those by which messages are to name members, or the service. It may be nil.
 	BICs map[string]string
 	// Name, unless it is nil, gives outcomes the member's own references before their messages are written.
@@ -111,17 +116,21 @@ type Statement struct {
 // Formats lists what can be written.
 var Formats = []string{"csv", "sese.024", "sese.025", "secl.010", "semt.002", "camt.053"}
 
-// Write writes the files of one format. After an error, some of them may be incomplete.
+// Write writes the files of one format, or the one of the format csv that is named. After an error, some of them may be incomplete.
 func (s *Statement) Write(ctx context.Context, format string) error {
 	if err := s.loadTimes(ctx); err != nil {
 		return err
 	}
 	switch format {
 	case "csv":
-		if err := s.file("accounts.csv", func(w io.Writer) error { return s.accountsCSV(ctx, w) }); err != nil {
+		if err := s.Write(ctx, "accounts.csv"); err != nil {
 			return err
 		}
-		return s.file("outcomes.csv", func(w io.Writer) error { return s.outcomesCSV(ctx, w) })
+		return s.Write(ctx, "outcomes.csv")
+	case "accounts.csv":
+		return s.file(format, func(w io.Writer) error { return s.accountsCSV(ctx, w) })
+	case "outcomes.csv":
+		return s.file(format, func(w io.Writer) error { return s.outcomesCSV(ctx, w) })
 	case "sese.024":
 		return s.eachMessage(ctx, format, client.Selection{ExceptionsOnly: true}, func(o *client.Outcome) bool { return o.State != client.Settled }, s.statusAdvice)
 	case "sese.025":
@@ -173,6 +182,10 @@ func Final(bonds, cash time.Time) time.Time {
 }
 
 func (s *Statement) file(name string, write func(io.Writer) error) error {
+	if s.Sink != nil {
+		s.Files++
+		return s.Sink(name, write)
+	}
 	path := filepath.Join(s.Dir, name)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
@@ -201,7 +214,7 @@ func (s *Statement) selection() client.Selection {
 
 // eachPage visits the period's outcomes. A cycle ends with an empty page.
 func (s *Statement) eachPage(ctx context.Context, selection client.Selection, visit func(client.Page) error) error {
-	selection.From = client.Cursor{Cycle: s.First}
+	selection.From = cmp.Or(s.From, client.Cursor{Cycle: s.First})
 	selection.Last = s.Last
 	for page, err := range s.Source.Feed(ctx, selection) {
 		if err == nil {

@@ -262,7 +262,7 @@ type GatewayServiceClient interface {
 	ListMandates(context.Context, *v1.ListMandatesRequest) (*v1.ListMandatesResponse, error)
 	// Lists the open reservations that the member has made, or that are in its favour.
 	ListReservations(context.Context, *v1.ListReservationsRequest) (*v1.ListReservationsResponse, error)
-	// Gives the files of a statement.
+	// Gives the files of a statement of up to 64 MiB. GET /statements/FILE streams one of any length.
 	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
 	// Gives a proof of how a trade ended, which korvane verify checks offline.
 	GetProof(context.Context, *v1.GetProofRequest) (*v1.GetProofResponse, error)
@@ -312,7 +312,7 @@ type GatewayServiceHandler interface {
 	ListMandates(context.Context, *v1.ListMandatesRequest) (*v1.ListMandatesResponse, error)
 	// Lists the open reservations that the member has made, or that are in its favour.
 	ListReservations(context.Context, *v1.ListReservationsRequest) (*v1.ListReservationsResponse, error)
-	// Gives the files of a statement.
+	// Gives the files of a statement of up to 64 MiB. GET /statements/FILE streams one of any length.
 	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
 	// Gives a proof of how a trade ended, which korvane verify checks offline.
 	GetProof(context.Context, *v1.GetProofRequest) (*v1.GetProofResponse, error)
