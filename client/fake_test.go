@@ -73,6 +73,8 @@ type fake struct {
 	frozen, outOfStep atomic.Bool
 	unanswered        atomic.Int64
 	rpc.UnimplementedMatchingServiceHandler
+	rpc.UnimplementedFeedServiceHandler
+	rpc.UnimplementedStatementServiceHandler
 	id      protocol.NodeID
 	network *protocol.Network
 	server  *http.Server

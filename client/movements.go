@@ -71,11 +71,7 @@ func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, la
 				m, err := n.statements.GetMovements(ctx, &pb.GetMovementsRequest{Pass: authToken, Cycle: cycle, Step: step, ToCycle: last})
 				got := movementPage{cycle: m.GetNextCycle(), step: m.GetNextStep()}
 				for _, v := range m.GetMovements() {
-					kind := strings.ToLower(strings.TrimPrefix(v.Kind.String(), "KIND_"))
-					got.movements = append(got.movements, Movement{
-						Cycle: v.Cycle, Kind: kind, ID: v.Id, Counterparty: v.Counterparty, Asset: v.Asset,
-						Amount: v.Amount, Pledged: v.Pledged, Applied: appliedAt(v.AppliedMs, v.TimeLost),
-					})
+					got.movements = append(got.movements, toMovement(v))
 				}
 				return got, err
 			}); err != nil {
@@ -88,6 +84,13 @@ func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, la
 				}
 			}
 		}
+	}
+}
+
+func toMovement(m *pb.Movement) Movement {
+	return Movement{
+		Cycle: m.Cycle, Kind: strings.ToLower(strings.TrimPrefix(m.Kind.String(), "KIND_")), ID: m.Id, Counterparty: m.Counterparty, Asset: m.Asset,
+		Amount: m.Amount, Pledged: m.Pledged, Applied: appliedAt(m.AppliedMs, m.TimeLost),
 	}
 }
 

@@ -95,6 +95,70 @@ func (Movement_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15, 0}
 }
 
+type Event_Kind int32
+
+const (
+	Event_KIND_UNSPECIFIED Event_Kind = 0
+	// Another member's side names the caller, and is unmatched. Each unmatched side later has one event of the next four kinds.
+	Event_KIND_ALLEGED   Event_Kind = 1
+	Event_KIND_MATCHED   Event_Kind = 2
+	Event_KIND_WITHDRAWN Event_Kind = 3
+	Event_KIND_EXPIRED   Event_Kind = 4
+	// A trade with the side's id was saved with both parties' signatures.
+	Event_KIND_OVERTAKEN Event_Kind = 5
+	// The counterparty has asked to cancel a trade.
+	Event_KIND_CANCELLATION_REQUESTED Event_Kind = 6
+)
+
+// Enum value maps for Event_Kind.
+var (
+	Event_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_ALLEGED",
+		2: "KIND_MATCHED",
+		3: "KIND_WITHDRAWN",
+		4: "KIND_EXPIRED",
+		5: "KIND_OVERTAKEN",
+		6: "KIND_CANCELLATION_REQUESTED",
+	}
+	Event_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":            0,
+		"KIND_ALLEGED":                1,
+		"KIND_MATCHED":                2,
+		"KIND_WITHDRAWN":              3,
+		"KIND_EXPIRED":                4,
+		"KIND_OVERTAKEN":              5,
+		"KIND_CANCELLATION_REQUESTED": 6,
+	}
+)
+
+func (x Event_Kind) Enum() *Event_Kind {
+	p := new(Event_Kind)
+	*p = x
+	return p
+}
+
+func (x Event_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_korvane_v1_office_proto_enumTypes[1].Descriptor()
+}
+
+func (Event_Kind) Type() protoreflect.EnumType {
+	return &file_korvane_v1_office_proto_enumTypes[1]
+}
+
+func (x Event_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Event_Kind.Descriptor instead.
+func (Event_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{21, 0}
+}
+
 // A place in one member's outcomes in one shard. They are in the order of these fields.
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1354,6 +1418,689 @@ func (x *GetFinalityResponse) GetTimesLost() []uint64 {
 	return nil
 }
 
+// A place among one shard's events. To start with a cycle, give only that.
+type EventCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cycle uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// A batch of that cycle, or one more than its last for what came with its cut.
+	Batch uint64 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// How many of the caller's events in that batch or cut come before.
+	Skip          uint32 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventCursor) Reset() {
+	*x = EventCursor{}
+	mi := &file_korvane_v1_office_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventCursor) ProtoMessage() {}
+
+func (x *EventCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
+func (*EventCursor) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *EventCursor) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *EventCursor) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *EventCursor) GetSkip() uint32 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+type GetEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	From  *EventCursor           `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Go as far as the cut of this cycle, or to the end of this batch if that is later.
+	ToCycle       uint64 `protobuf:"varint,4,opt,name=to_cycle,json=toCycle,proto3" json:"to_cycle,omitempty"`
+	ToBatch       uint64 `protobuf:"varint,5,opt,name=to_batch,json=toBatch,proto3" json:"to_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEventsRequest) Reset() {
+	*x = GetEventsRequest{}
+	mi := &file_korvane_v1_office_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEventsRequest) ProtoMessage() {}
+
+func (x *GetEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEventsRequest.ProtoReflect.Descriptor instead.
+func (*GetEventsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetEventsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetEventsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GetEventsRequest) GetFrom() *EventCursor {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *GetEventsRequest) GetToCycle() uint64 {
+	if x != nil {
+		return x.ToCycle
+	}
+	return 0
+}
+
+func (x *GetEventsRequest) GetToBatch() uint64 {
+	if x != nil {
+		return x.ToBatch
+	}
+	return 0
+}
+
+type GetEventsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 1,024. There may be none though more follow.
+	Events []*Event     `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Next   *EventCursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The page has ended before it came so far.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// This node has not yet seen that cut or that batch, and says nothing else.
+	Early         bool `protobuf:"varint,4,opt,name=early,proto3" json:"early,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEventsResponse) Reset() {
+	*x = GetEventsResponse{}
+	mi := &file_korvane_v1_office_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEventsResponse) ProtoMessage() {}
+
+func (x *GetEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEventsResponse.ProtoReflect.Descriptor instead.
+func (*GetEventsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetEventsResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *GetEventsResponse) GetNext() *EventCursor {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *GetEventsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *GetEventsResponse) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Event_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=korvane.v1.Event_Kind" json:"kind,omitempty"`
+	// The cycle that was open.
+	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The identity and the terms of the side, or of the trade that is matched. A request has only an identity.
+	Obligation *Obligation `protobuf:"bytes,3,opt,name=obligation,proto3" json:"obligation,omitempty"`
+	// Who sent the side, the later of two sides, or the request.
+	Sender          Party  `protobuf:"varint,4,opt,name=sender,proto3,enum=korvane.v1.Party" json:"sender,omitempty"`
+	BuyerReference  string `protobuf:"bytes,5,opt,name=buyer_reference,json=buyerReference,proto3" json:"buyer_reference,omitempty"`
+	SellerReference string `protobuf:"bytes,6,opt,name=seller_reference,json=sellerReference,proto3" json:"seller_reference,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_korvane_v1_office_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Event) GetKind() Event_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Event_KIND_UNSPECIFIED
+}
+
+func (x *Event) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *Event) GetObligation() *Obligation {
+	if x != nil {
+		return x.Obligation
+	}
+	return nil
+}
+
+func (x *Event) GetSender() Party {
+	if x != nil {
+		return x.Sender
+	}
+	return Party_PARTY_UNSPECIFIED
+}
+
+func (x *Event) GetBuyerReference() string {
+	if x != nil {
+		return x.BuyerReference
+	}
+	return ""
+}
+
+func (x *Event) GetSellerReference() string {
+	if x != nil {
+		return x.SellerReference
+	}
+	return ""
+}
+
+type AwaitEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	From  *EventCursor           `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Also stop waiting once this cycle is committed.
+	Cycle uint64 `protobuf:"varint,4,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The longest wait, of which 15 s count at most.
+	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitEventsRequest) Reset() {
+	*x = AwaitEventsRequest{}
+	mi := &file_korvane_v1_office_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitEventsRequest) ProtoMessage() {}
+
+func (x *AwaitEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitEventsRequest.ProtoReflect.Descriptor instead.
+func (*AwaitEventsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AwaitEventsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *AwaitEventsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *AwaitEventsRequest) GetFrom() *EventCursor {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *AwaitEventsRequest) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *AwaitEventsRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type AwaitEventsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is false if the time ran out.
+	More          bool `protobuf:"varint,1,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitEventsResponse) Reset() {
+	*x = AwaitEventsResponse{}
+	mi := &file_korvane_v1_office_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitEventsResponse) ProtoMessage() {}
+
+func (x *AwaitEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitEventsResponse.ProtoReflect.Descriptor instead.
+func (*AwaitEventsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AwaitEventsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type GetCreditsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	// Start with this cycle, at this step of it: 0, or what the last page gave.
+	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Step  uint64 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	// Go to the end of this cycle, and in the next as far as this version of the ledger.
+	ToCycle       uint64 `protobuf:"varint,4,opt,name=to_cycle,json=toCycle,proto3" json:"to_cycle,omitempty"`
+	ToVersion     uint64 `protobuf:"varint,5,opt,name=to_version,json=toVersion,proto3" json:"to_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCreditsRequest) Reset() {
+	*x = GetCreditsRequest{}
+	mi := &file_korvane_v1_office_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCreditsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCreditsRequest) ProtoMessage() {}
+
+func (x *GetCreditsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCreditsRequest.ProtoReflect.Descriptor instead.
+func (*GetCreditsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GetCreditsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetCreditsRequest) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *GetCreditsRequest) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *GetCreditsRequest) GetToCycle() uint64 {
+	if x != nil {
+		return x.ToCycle
+	}
+	return 0
+}
+
+func (x *GetCreditsRequest) GetToVersion() uint64 {
+	if x != nil {
+		return x.ToVersion
+	}
+	return 0
+}
+
+type GetCreditsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 4,096, without their times. There may be none though more follow.
+	Movements []*Movement `protobuf:"bytes,1,rep,name=movements,proto3" json:"movements,omitempty"`
+	NextCycle uint64      `protobuf:"varint,2,opt,name=next_cycle,json=nextCycle,proto3" json:"next_cycle,omitempty"`
+	NextStep  uint64      `protobuf:"varint,3,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// The page has ended before it came so far.
+	More          bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCreditsResponse) Reset() {
+	*x = GetCreditsResponse{}
+	mi := &file_korvane_v1_office_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCreditsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCreditsResponse) ProtoMessage() {}
+
+func (x *GetCreditsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCreditsResponse.ProtoReflect.Descriptor instead.
+func (*GetCreditsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *GetCreditsResponse) GetMovements() []*Movement {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
+func (x *GetCreditsResponse) GetNextCycle() uint64 {
+	if x != nil {
+		return x.NextCycle
+	}
+	return 0
+}
+
+func (x *GetCreditsResponse) GetNextStep() uint64 {
+	if x != nil {
+		return x.NextStep
+	}
+	return 0
+}
+
+func (x *GetCreditsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type AwaitCreditsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Cycle uint64                 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Step  uint64                 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	// The longest wait, of which 15 s count at most.
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitCreditsRequest) Reset() {
+	*x = AwaitCreditsRequest{}
+	mi := &file_korvane_v1_office_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitCreditsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitCreditsRequest) ProtoMessage() {}
+
+func (x *AwaitCreditsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitCreditsRequest.ProtoReflect.Descriptor instead.
+func (*AwaitCreditsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AwaitCreditsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *AwaitCreditsRequest) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *AwaitCreditsRequest) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *AwaitCreditsRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type AwaitCreditsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is false if the time ran out.
+	More          bool `protobuf:"varint,1,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitCreditsResponse) Reset() {
+	*x = AwaitCreditsResponse{}
+	mi := &file_korvane_v1_office_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitCreditsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitCreditsResponse) ProtoMessage() {}
+
+func (x *AwaitCreditsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitCreditsResponse.ProtoReflect.Descriptor instead.
+func (*AwaitCreditsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AwaitCreditsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 var File_korvane_v1_office_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_office_proto_rawDesc = "" +
@@ -1464,14 +2211,79 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\n" +
 	"applied_ms\x18\x01 \x03(\x03R\tappliedMs\x12\x1d\n" +
 	"\n" +
-	"times_lost\x18\x02 \x03(\x04R\ttimesLost2\x83\x02\n" +
+	"times_lost\x18\x02 \x03(\x04R\ttimesLost\"M\n" +
+	"\vEventCursor\x12\x14\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x12\n" +
+	"\x04skip\x18\x03 \x01(\rR\x04skip\"\xb1\x01\n" +
+	"\x10GetEventsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12+\n" +
+	"\x04from\x18\x03 \x01(\v2\x17.korvane.v1.EventCursorR\x04from\x12\x19\n" +
+	"\bto_cycle\x18\x04 \x01(\x04R\atoCycle\x12\x19\n" +
+	"\bto_batch\x18\x05 \x01(\x04R\atoBatch\"\x95\x01\n" +
+	"\x11GetEventsResponse\x12)\n" +
+	"\x06events\x18\x01 \x03(\v2\x11.korvane.v1.EventR\x06events\x12+\n" +
+	"\x04next\x18\x02 \x01(\v2\x17.korvane.v1.EventCursorR\x04next\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
+	"\x05early\x18\x04 \x01(\bR\x05early\"\x9e\x03\n" +
+	"\x05Event\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.korvane.v1.Event.KindR\x04kind\x12\x14\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x126\n" +
+	"\n" +
+	"obligation\x18\x03 \x01(\v2\x16.korvane.v1.ObligationR\n" +
+	"obligation\x12)\n" +
+	"\x06sender\x18\x04 \x01(\x0e2\x11.korvane.v1.PartyR\x06sender\x12'\n" +
+	"\x0fbuyer_reference\x18\x05 \x01(\tR\x0ebuyerReference\x12)\n" +
+	"\x10seller_reference\x18\x06 \x01(\tR\x0fsellerReference\"\x9b\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fKIND_ALLEGED\x10\x01\x12\x10\n" +
+	"\fKIND_MATCHED\x10\x02\x12\x12\n" +
+	"\x0eKIND_WITHDRAWN\x10\x03\x12\x10\n" +
+	"\fKIND_EXPIRED\x10\x04\x12\x12\n" +
+	"\x0eKIND_OVERTAKEN\x10\x05\x12\x1f\n" +
+	"\x1bKIND_CANCELLATION_REQUESTED\x10\x06\"\xac\x01\n" +
+	"\x12AwaitEventsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12+\n" +
+	"\x04from\x18\x03 \x01(\v2\x17.korvane.v1.EventCursorR\x04from\x12\x14\n" +
+	"\x05cycle\x18\x04 \x01(\x04R\x05cycle\x12\x17\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\")\n" +
+	"\x13AwaitEventsResponse\x12\x12\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more\"\x9d\x01\n" +
+	"\x11GetCreditsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x12\n" +
+	"\x04step\x18\x03 \x01(\x04R\x04step\x12\x19\n" +
+	"\bto_cycle\x18\x04 \x01(\x04R\atoCycle\x12\x1d\n" +
+	"\n" +
+	"to_version\x18\x05 \x01(\x04R\ttoVersion\"\x98\x01\n" +
+	"\x12GetCreditsResponse\x122\n" +
+	"\tmovements\x18\x01 \x03(\v2\x14.korvane.v1.MovementR\tmovements\x12\x1d\n" +
+	"\n" +
+	"next_cycle\x18\x02 \x01(\x04R\tnextCycle\x12\x1b\n" +
+	"\tnext_step\x18\x03 \x01(\x04R\bnextStep\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"~\n" +
+	"\x13AwaitCreditsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x12\n" +
+	"\x04step\x18\x03 \x01(\x04R\x04step\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"*\n" +
+	"\x14AwaitCreditsResponse\x12\x12\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more2\x9d\x03\n" +
 	"\vFeedService\x12N\n" +
 	"\vGetOutcomes\x12\x1e.korvane.v1.GetOutcomesRequest\x1a\x1f.korvane.v1.GetOutcomesResponse\x12Q\n" +
 	"\fGetUnsettled\x12\x1f.korvane.v1.GetUnsettledRequest\x1a .korvane.v1.GetUnsettledResponse\x12Q\n" +
-	"\fGetLastBatch\x12\x1f.korvane.v1.GetLastBatchRequest\x1a .korvane.v1.GetLastBatchResponse2\x85\x02\n" +
+	"\fGetLastBatch\x12\x1f.korvane.v1.GetLastBatchRequest\x1a .korvane.v1.GetLastBatchResponse\x12H\n" +
+	"\tGetEvents\x12\x1c.korvane.v1.GetEventsRequest\x1a\x1d.korvane.v1.GetEventsResponse\x12N\n" +
+	"\vAwaitEvents\x12\x1e.korvane.v1.AwaitEventsRequest\x1a\x1f.korvane.v1.AwaitEventsResponse2\xa5\x03\n" +
 	"\x10StatementService\x12N\n" +
 	"\vGetBalances\x12\x1e.korvane.v1.GetBalancesRequest\x1a\x1f.korvane.v1.GetBalancesResponse\x12Q\n" +
-	"\fGetMovements\x12\x1f.korvane.v1.GetMovementsRequest\x1a .korvane.v1.GetMovementsResponse\x12N\n" +
+	"\fGetMovements\x12\x1f.korvane.v1.GetMovementsRequest\x1a .korvane.v1.GetMovementsResponse\x12K\n" +
+	"\n" +
+	"GetCredits\x12\x1d.korvane.v1.GetCreditsRequest\x1a\x1e.korvane.v1.GetCreditsResponse\x12Q\n" +
+	"\fAwaitCredits\x12\x1f.korvane.v1.AwaitCreditsRequest\x1a .korvane.v1.AwaitCreditsResponse\x12N\n" +
 	"\vGetFinality\x12\x1e.korvane.v1.GetFinalityRequest\x1a\x1f.korvane.v1.GetFinalityResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
@@ -1486,69 +2298,101 @@ func file_korvane_v1_office_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_office_proto_rawDescData
 }
 
-var file_korvane_v1_office_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_korvane_v1_office_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_korvane_v1_office_proto_goTypes = []any{
 	(Movement_Kind)(0),           // 0: korvane.v1.Movement.Kind
-	(*Cursor)(nil),               // 1: korvane.v1.Cursor
-	(*Outcome)(nil),              // 2: korvane.v1.Outcome
-	(*PartOf)(nil),               // 3: korvane.v1.PartOf
-	(*GetOutcomesRequest)(nil),   // 4: korvane.v1.GetOutcomesRequest
-	(*GetOutcomesResponse)(nil),  // 5: korvane.v1.GetOutcomesResponse
-	(*GetUnsettledRequest)(nil),  // 6: korvane.v1.GetUnsettledRequest
-	(*Sieve)(nil),                // 7: korvane.v1.Sieve
-	(*GetUnsettledResponse)(nil), // 8: korvane.v1.GetUnsettledResponse
-	(*GetLastBatchRequest)(nil),  // 9: korvane.v1.GetLastBatchRequest
-	(*GetLastBatchResponse)(nil), // 10: korvane.v1.GetLastBatchResponse
-	(*GetBalancesRequest)(nil),   // 11: korvane.v1.GetBalancesRequest
-	(*GetBalancesResponse)(nil),  // 12: korvane.v1.GetBalancesResponse
-	(*Balance)(nil),              // 13: korvane.v1.Balance
-	(*GetMovementsRequest)(nil),  // 14: korvane.v1.GetMovementsRequest
-	(*GetMovementsResponse)(nil), // 15: korvane.v1.GetMovementsResponse
-	(*Movement)(nil),             // 16: korvane.v1.Movement
-	(*GetFinalityRequest)(nil),   // 17: korvane.v1.GetFinalityRequest
-	(*GetFinalityResponse)(nil),  // 18: korvane.v1.GetFinalityResponse
-	(*Obligation)(nil),           // 19: korvane.v1.Obligation
-	(*Status)(nil),               // 20: korvane.v1.Status
-	(*Pass)(nil),                 // 21: korvane.v1.Pass
+	(Event_Kind)(0),              // 1: korvane.v1.Event.Kind
+	(*Cursor)(nil),               // 2: korvane.v1.Cursor
+	(*Outcome)(nil),              // 3: korvane.v1.Outcome
+	(*PartOf)(nil),               // 4: korvane.v1.PartOf
+	(*GetOutcomesRequest)(nil),   // 5: korvane.v1.GetOutcomesRequest
+	(*GetOutcomesResponse)(nil),  // 6: korvane.v1.GetOutcomesResponse
+	(*GetUnsettledRequest)(nil),  // 7: korvane.v1.GetUnsettledRequest
+	(*Sieve)(nil),                // 8: korvane.v1.Sieve
+	(*GetUnsettledResponse)(nil), // 9: korvane.v1.GetUnsettledResponse
+	(*GetLastBatchRequest)(nil),  // 10: korvane.v1.GetLastBatchRequest
+	(*GetLastBatchResponse)(nil), // 11: korvane.v1.GetLastBatchResponse
+	(*GetBalancesRequest)(nil),   // 12: korvane.v1.GetBalancesRequest
+	(*GetBalancesResponse)(nil),  // 13: korvane.v1.GetBalancesResponse
+	(*Balance)(nil),              // 14: korvane.v1.Balance
+	(*GetMovementsRequest)(nil),  // 15: korvane.v1.GetMovementsRequest
+	(*GetMovementsResponse)(nil), // 16: korvane.v1.GetMovementsResponse
+	(*Movement)(nil),             // 17: korvane.v1.Movement
+	(*GetFinalityRequest)(nil),   // 18: korvane.v1.GetFinalityRequest
+	(*GetFinalityResponse)(nil),  // 19: korvane.v1.GetFinalityResponse
+	(*EventCursor)(nil),          // 20: korvane.v1.EventCursor
+	(*GetEventsRequest)(nil),     // 21: korvane.v1.GetEventsRequest
+	(*GetEventsResponse)(nil),    // 22: korvane.v1.GetEventsResponse
+	(*Event)(nil),                // 23: korvane.v1.Event
+	(*AwaitEventsRequest)(nil),   // 24: korvane.v1.AwaitEventsRequest
+	(*AwaitEventsResponse)(nil),  // 25: korvane.v1.AwaitEventsResponse
+	(*GetCreditsRequest)(nil),    // 26: korvane.v1.GetCreditsRequest
+	(*GetCreditsResponse)(nil),   // 27: korvane.v1.GetCreditsResponse
+	(*AwaitCreditsRequest)(nil),  // 28: korvane.v1.AwaitCreditsRequest
+	(*AwaitCreditsResponse)(nil), // 29: korvane.v1.AwaitCreditsResponse
+	(*Obligation)(nil),           // 30: korvane.v1.Obligation
+	(*Status)(nil),               // 31: korvane.v1.Status
+	(*Pass)(nil),                 // 32: korvane.v1.Pass
+	(Party)(0),                   // 33: korvane.v1.Party
 }
 var file_korvane_v1_office_proto_depIdxs = []int32{
-	19, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
-	20, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
-	3,  // 2: korvane.v1.Outcome.part_of:type_name -> korvane.v1.PartOf
-	21, // 3: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
-	1,  // 4: korvane.v1.GetOutcomesRequest.from:type_name -> korvane.v1.Cursor
-	2,  // 5: korvane.v1.GetOutcomesResponse.outcomes:type_name -> korvane.v1.Outcome
-	1,  // 6: korvane.v1.GetOutcomesResponse.next:type_name -> korvane.v1.Cursor
-	21, // 7: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
-	1,  // 8: korvane.v1.GetUnsettledRequest.from:type_name -> korvane.v1.Cursor
-	7,  // 9: korvane.v1.GetUnsettledRequest.only:type_name -> korvane.v1.Sieve
-	2,  // 10: korvane.v1.GetUnsettledResponse.outcomes:type_name -> korvane.v1.Outcome
-	1,  // 11: korvane.v1.GetUnsettledResponse.next:type_name -> korvane.v1.Cursor
-	21, // 12: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
-	21, // 13: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
-	13, // 14: korvane.v1.GetBalancesResponse.balances:type_name -> korvane.v1.Balance
-	21, // 15: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
-	16, // 16: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
+	30, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
+	31, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
+	4,  // 2: korvane.v1.Outcome.part_of:type_name -> korvane.v1.PartOf
+	32, // 3: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
+	2,  // 4: korvane.v1.GetOutcomesRequest.from:type_name -> korvane.v1.Cursor
+	3,  // 5: korvane.v1.GetOutcomesResponse.outcomes:type_name -> korvane.v1.Outcome
+	2,  // 6: korvane.v1.GetOutcomesResponse.next:type_name -> korvane.v1.Cursor
+	32, // 7: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
+	2,  // 8: korvane.v1.GetUnsettledRequest.from:type_name -> korvane.v1.Cursor
+	8,  // 9: korvane.v1.GetUnsettledRequest.only:type_name -> korvane.v1.Sieve
+	3,  // 10: korvane.v1.GetUnsettledResponse.outcomes:type_name -> korvane.v1.Outcome
+	2,  // 11: korvane.v1.GetUnsettledResponse.next:type_name -> korvane.v1.Cursor
+	32, // 12: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
+	32, // 13: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
+	14, // 14: korvane.v1.GetBalancesResponse.balances:type_name -> korvane.v1.Balance
+	32, // 15: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
+	17, // 16: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
 	0,  // 17: korvane.v1.Movement.kind:type_name -> korvane.v1.Movement.Kind
-	21, // 18: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
-	4,  // 19: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
-	6,  // 20: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
-	9,  // 21: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
-	11, // 22: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
-	14, // 23: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
-	17, // 24: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
-	5,  // 25: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
-	8,  // 26: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
-	10, // 27: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
-	12, // 28: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
-	15, // 29: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
-	18, // 30: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	32, // 18: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
+	32, // 19: korvane.v1.GetEventsRequest.pass:type_name -> korvane.v1.Pass
+	20, // 20: korvane.v1.GetEventsRequest.from:type_name -> korvane.v1.EventCursor
+	23, // 21: korvane.v1.GetEventsResponse.events:type_name -> korvane.v1.Event
+	20, // 22: korvane.v1.GetEventsResponse.next:type_name -> korvane.v1.EventCursor
+	1,  // 23: korvane.v1.Event.kind:type_name -> korvane.v1.Event.Kind
+	30, // 24: korvane.v1.Event.obligation:type_name -> korvane.v1.Obligation
+	33, // 25: korvane.v1.Event.sender:type_name -> korvane.v1.Party
+	32, // 26: korvane.v1.AwaitEventsRequest.pass:type_name -> korvane.v1.Pass
+	20, // 27: korvane.v1.AwaitEventsRequest.from:type_name -> korvane.v1.EventCursor
+	32, // 28: korvane.v1.GetCreditsRequest.pass:type_name -> korvane.v1.Pass
+	17, // 29: korvane.v1.GetCreditsResponse.movements:type_name -> korvane.v1.Movement
+	32, // 30: korvane.v1.AwaitCreditsRequest.pass:type_name -> korvane.v1.Pass
+	5,  // 31: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
+	7,  // 32: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
+	10, // 33: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
+	21, // 34: korvane.v1.FeedService.GetEvents:input_type -> korvane.v1.GetEventsRequest
+	24, // 35: korvane.v1.FeedService.AwaitEvents:input_type -> korvane.v1.AwaitEventsRequest
+	12, // 36: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
+	15, // 37: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
+	26, // 38: korvane.v1.StatementService.GetCredits:input_type -> korvane.v1.GetCreditsRequest
+	28, // 39: korvane.v1.StatementService.AwaitCredits:input_type -> korvane.v1.AwaitCreditsRequest
+	18, // 40: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
+	6,  // 41: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
+	9,  // 42: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
+	11, // 43: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
+	22, // 44: korvane.v1.FeedService.GetEvents:output_type -> korvane.v1.GetEventsResponse
+	25, // 45: korvane.v1.FeedService.AwaitEvents:output_type -> korvane.v1.AwaitEventsResponse
+	13, // 46: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
+	16, // 47: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
+	27, // 48: korvane.v1.StatementService.GetCredits:output_type -> korvane.v1.GetCreditsResponse
+	29, // 49: korvane.v1.StatementService.AwaitCredits:output_type -> korvane.v1.AwaitCreditsResponse
+	19, // 50: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
+	41, // [41:51] is the sub-list for method output_type
+	31, // [31:41] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_office_proto_init() }
@@ -1562,8 +2406,8 @@ func file_korvane_v1_office_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_office_proto_rawDesc), len(file_korvane_v1_office_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   18,
+			NumEnums:      2,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

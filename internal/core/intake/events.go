@@ -16,7 +16,7 @@ import (
 // An EventKind is what has happened to a side or a trade.
 type EventKind uint8
 
-// A side that is kept has exactly one later event, which is of one of the four kinds that follow.
+// The kinds are numbered as in the API. A side that is kept has exactly one later event, which is of one of the four kinds that follow.
 const (
 	SideKept EventKind = iota + 1
 	SidesMatched

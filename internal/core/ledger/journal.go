@@ -234,20 +234,7 @@ type Place struct{ Cycle, Step uint64 }
 func Entries(records machine.Records, m protocol.Member, from Place, last uint64) (entries []Entry, next Place) {
 	next = from
 	for changes, steps := 0, 0; next.Cycle <= last && changes < pageChanges && steps < pageSteps; steps++ {
-		e, ok := machine.Lookup(records, entryKey(next.Cycle, m, next.Step), func(r *wire.Reader) Entry {
-			e := Entry{
-				Cycle:        next.Cycle,
-				Height:       r.Uint(),
-				Cause:        Cause(r.Byte()),
-				ID:           r.Text(),
-				Counterparty: r.Text(),
-				Changes:      readAmounts(r),
-			}
-			if r.Len() > 0 {
-				e.FirstMS = r.Int()
-			}
-			return e
-		})
+		e, ok := entryAt(records, m, next)
 		next.Step++
 		if ok {
 			entries = append(entries, e)
@@ -257,6 +244,44 @@ func Entries(records machine.Records, m protocol.Member, from Place, last uint64
 		}
 	}
 	return entries, next
+}
+
+func entryAt(records machine.Records, m protocol.Member, at Place) (Entry, bool) {
+	return machine.Lookup(records, entryKey(at.Cycle, m, at.Step), func(r *wire.Reader) Entry {
+		e := Entry{
+			Cycle:        at.Cycle,
+			Height:       r.Uint(),
+			Cause:        Cause(r.Byte()),
+			ID:           r.Text(),
+			Counterparty: r.Text(),
+			Changes:      readAmounts(r),
+		}
+		if r.Len() > 0 {
+			e.FirstMS = r.Int()
+		}
+		return e
+	})
+}
+
+// Credits is [Entries] for the deposits, transfers and draws that a member has received. It goes on into the cycle after the last, as far as a
+// version that the ledger has reached. It reports whether the page has ended before that.
+func Credits(records machine.Records, m protocol.Member, from Place, last, version uint64) (credits []Entry, next Place, more bool) {
+	next = from
+	for changes, steps := 0, 0; changes < pageChanges && steps < pageSteps; steps++ {
+		e, ok := entryAt(records, m, next)
+		switch {
+		case next.Cycle > last && (!ok || e.Height > version || e.Cause == Settlement): // A cycle's legs are written some time after their block.
+			return credits, next, false
+		case !ok:
+			next = Place{Cycle: next.Cycle + 1}
+			continue
+		case e.Cause != Settlement && len(e.Changes) > 0 && e.Changes[0].Amount > 0:
+			credits = append(credits, e)
+		}
+		changes += len(e.Changes)
+		next.Step++
+	}
+	return credits, next, true
 }
 
 // Balances returns what a member held after a cycle that is filed, from a ledger's records.

@@ -64,6 +64,7 @@ const (
 	Reads
 	Proofs
 	Feeds
+	Waits
 	Overruns
 	Funding
 	Relays
@@ -116,12 +117,13 @@ var rooms = [roomCount]struct {
 	},
 	// Each of these may hold a whole batch in memory, and hash it.
 	Proofs:        {calls: "`GetOutcomeProof`, `GetRowProof`, `GetCommitProof`: 4,096", size: 32 * api.MaxRows, share: 4 * api.MaxRows},
-	Feeds:         {calls: "`GetOutcomes`, `GetUnsettled`, `GetLastBatch`", size: 64 << 10, share: 128},
+	Feeds:         {calls: "`GetOutcomes`, `GetUnsettled`, `GetLastBatch`, `GetEvents`", size: 64 << 10, share: 128},
+	Waits:         {calls: "`AwaitEvents`, `AwaitCredits`; when it is full, the member with the most loses its oldest", size: 32 << 10, share: 1 << 10, ofStreams: true},
 	Overruns:      {calls: "`GetOverruns`", size: 4 << 10, share: 32},
 	Funding:       {calls: "`GetFunding`", size: 8 << 10, share: 64},
 	Relays:        {calls: "a read about one shard that is passed on to a worker", size: 16 << 10, share: 256},
 	Positions:     {calls: "`GetPositions`: one for each 64 assets; `GetOrders`: its ids", size: 16 << 10, share: 1 << 10},
-	Statements:    {calls: "`GetMovements`, `GetBalances`, `GetFinality`", size: 4 << 10, share: 32},
+	Statements:    {calls: "`GetMovements`, `GetCredits`, `GetBalances`, `GetFinality`", size: 4 << 10, share: 32},
 	Verdicts:      {calls: "`WatchVerdicts`; when it is full, the member with the most streams loses its oldest", size: 32 << 10, share: 512, ofStreams: true},
 	AuditLogCalls: {calls: "`SignTape`, `ReadTape`", size: 2 * protocol.Authorities * 64, share: 64, audience: stewards},
 	Overviews:     {calls: "`GetOverview`", size: 256, share: 128, audience: watcher},

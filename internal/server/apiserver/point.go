@@ -146,3 +146,23 @@ func (r Relay) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	return response, err
 }
+
+const (
+	// maxWait is the longest that a call waits for news.
+	maxWait = 15 * time.Second
+	// waitPause is how often it looks.
+	waitPause = 50 * time.Millisecond
+)
+
+// AwaitNews looks again and again, for up to so many milliseconds, and reports whether it has found any.
+func AwaitNews(ctx context.Context, ms uint32, look func() (found bool, _ error)) (found bool, _ error) {
+	for until := time.Now().Add(min(time.Duration(ms)*time.Millisecond, maxWait)); ; {
+		found, err := look()
+		if found || err != nil || !time.Now().Before(until) {
+			return found, err
+		}
+		if err := idle.For(ctx, waitPause); err != nil {
+			return false, err
+		}
+	}
+}

@@ -95,11 +95,12 @@ type Feed struct {
 	cache       *Cache
 	limits      limits
 	stretchRows uint32
+	eventLimits eventLimits
 }
 
 // New returns a shard's feed.
 func New(source Source, cache *Cache) *Feed {
-	return &Feed{source: source, cache: cache, limits: pageLimits, stretchRows: stretchRows}
+	return &Feed{source: source, cache: cache, limits: pageLimits, stretchRows: stretchRows, eventLimits: eventPageLimits}
 }
 
 // A Cursor is a place among one reader's outcomes, which are in the order of its fields.

@@ -23,7 +23,7 @@ type statements struct {
 	books *follower
 	// filed returns the last cycle whose balances can be read, and timed the last whose times can too.
 	filed, timed func() uint64
-	queue        *apiserver.Queue
+	queue, waits *apiserver.Queue
 	cores        *apiserver.Cores
 	recallCore   *apiserver.Cores // for statements of archived days, which may wait for the archive folder
 }
@@ -31,7 +31,8 @@ type statements struct {
 func newStatements(n *replica.Node, scheduler *apiserver.Scheduler, books *follower) *statements {
 	s := &statements{
 		node: n, books: books,
-		queue: scheduler.Queue(apiserver.Statements), cores: scheduler.Cores(apiserver.Paging), recallCore: scheduler.Cores(apiserver.Recalling),
+		queue: scheduler.Queue(apiserver.Statements), waits: scheduler.Queue(apiserver.Waits),
+		cores: scheduler.Cores(apiserver.Paging), recallCore: scheduler.Cores(apiserver.Recalling),
 	}
 	books.View(func(l *ledger.Ledger) {
 		s.filed = l.Filed
@@ -47,6 +48,11 @@ func (s *statements) read(ctx context.Context, authToken *pb.Pass, cycle uint64,
 		return err
 	}
 	defer leave()
+	return s.readAdmitted(ctx, authToken, cycle, reached, work)
+}
+
+// readAdmitted is read for a call that has its room.
+func (s *statements) readAdmitted(ctx context.Context, authToken *pb.Pass, cycle uint64, reached func() uint64, work func(machine.Records, *protocol.Network, protocol.Member)) error {
 	member, ok := s.node.Net().Member(authToken.GetMember())
 	if !ok {
 		return api.Error(protocol.NotAParty)
@@ -60,7 +66,7 @@ func (s *statements) read(ctx context.Context, authToken *pb.Pass, cycle uint64,
 	var net *protocol.Network
 	s.books.View(func(l *ledger.Ledger) { net = l.Network() })
 	read := func(records machine.Records) { work(records, net, member) }
-	err = inTurns(ctx, s.cores, authToken.Member, func(use func(machine.Records)) error { return replica.AtHand(s.books.History(), use) }, read)
+	err := inTurns(ctx, s.cores, authToken.Member, func(use func(machine.Records)) error { return replica.AtHand(s.books.History(), use) }, read)
 	if errors.Is(err, replica.ErrArchived) {
 		return s.recall(ctx, authToken.Member, read)
 	}

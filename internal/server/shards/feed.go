@@ -114,7 +114,11 @@ func untilLull(net *protocol.Network, now time.Time, settled func() uint64) time
 
 // enter admits a call about a shard. Venues may ask for exceptions. So may operators, who can export the whole history anyway.
 func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint32, exceptionsOnly bool) (d *batcher, reader feed.Reader, leave func(), err error) {
-	if leave, err = s.queue.Enter(ctx, authToken, 0, 0); err != nil {
+	return s.enterBy(ctx, s.queue, authToken, shard, exceptionsOnly)
+}
+
+func (s *feedService) enterBy(ctx context.Context, queue *apiserver.Queue, authToken *pb.Pass, shard uint32, exceptionsOnly bool) (d *batcher, reader feed.Reader, leave func(), err error) {
+	if leave, err = queue.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, 0, nil, err
 	}
 	reader, known := s.readerOf(authToken.GetMember(), exceptionsOnly)

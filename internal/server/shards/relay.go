@@ -60,6 +60,14 @@ func (r Feeds) GetLastBatch(ctx context.Context, q *pb.GetLastBatchRequest) (*pb
 	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetLastBatch)
 }
 
+func (r Feeds) GetEvents(ctx context.Context, q *pb.GetEventsRequest) (*pb.GetEventsResponse, error) {
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetEvents)
+}
+
+func (r Feeds) AwaitEvents(ctx context.Context, q *pb.AwaitEventsRequest) (*pb.AwaitEventsResponse, error) {
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.AwaitEvents)
+}
+
 // routedHistory does the same for shards' audit logs.
 type routedHistory struct {
 	set  *Set

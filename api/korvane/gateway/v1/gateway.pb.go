@@ -2572,6 +2572,287 @@ func (x *ListOutcomesResponse) GetMore() bool {
 	return false
 }
 
+type ReadFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An earlier answer's next, the number of a cycle, or empty for the beginning.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// How long to wait if there is nothing yet. It waits for two thirds of the gateway's timeout at most, which is 10 s by default.
+	WaitSeconds uint32 `protobuf:"varint,2,opt,name=wait_seconds,json=waitSeconds,proto3" json:"wait_seconds,omitempty"`
+	// Leaves out the outcomes of what waits for its date, and of what settled in the first cycle that tried it.
+	ExceptionsOnly bool `protobuf:"varint,3,opt,name=exceptions_only,json=exceptionsOnly,proto3" json:"exceptions_only,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadFeedRequest) Reset() {
+	*x = ReadFeedRequest{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedRequest) ProtoMessage() {}
+
+func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
+func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ReadFeedRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetWaitSeconds() uint32 {
+	if x != nil {
+		return x.WaitSeconds
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetExceptionsOnly() bool {
+	if x != nil {
+		return x.ExceptionsOnly
+	}
+	return false
+}
+
+type FeedEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// outcome: a cycle has put a trade by for its date, or has carried, settled or rejected it.
+	// alleged: another member's side names the firm, and is unmatched.
+	// matched: two sides have become a trade.
+	// withdrawn, expired: an unmatched side has ended, whether it was the firm's or the counterparty's.
+	// overtaken: it has ended because a trade with its id was saved with both parties' signatures.
+	// cancellation_requested: the counterparty has asked to cancel a trade.
+	// received: a deposit, a transfer or a draw has come in.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The cycle that had the outcome, or else that was under way.
+	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The side or the trade, as it was then. A side has only its sender's reference, and a request no terms.
+	Status        *Status  `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Payment       *Payment `protobuf:"bytes,4,opt,name=payment,proto3" json:"payment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedEvent) Reset() {
+	*x = FeedEvent{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedEvent) ProtoMessage() {}
+
+func (x *FeedEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedEvent.ProtoReflect.Descriptor instead.
+func (*FeedEvent) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FeedEvent) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *FeedEvent) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *FeedEvent) GetStatus() *Status {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+type Payment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// deposit, transfer or draw.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The payer's or the issuer's id of it, or that of the reservation.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// It is empty in a deposit.
+	Payer         string `protobuf:"bytes,3,opt,name=payer,proto3" json:"payer,omitempty"`
+	Asset         string `protobuf:"bytes,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount        string `protobuf:"bytes,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payment) Reset() {
+	*x = Payment{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payment) ProtoMessage() {}
+
+func (x *Payment) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payment.ProtoReflect.Descriptor instead.
+func (*Payment) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Payment) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Payment) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Payment) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *Payment) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *Payment) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
+type ReadFeedResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*FeedEvent           `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// Store it with whatever you make of the page.
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Says that the next page is ready.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFeedResponse) Reset() {
+	*x = ReadFeedResponse{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedResponse) ProtoMessage() {}
+
+func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
+func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ReadFeedResponse) GetEvents() []*FeedEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ReadFeedResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *ReadFeedResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type ListMandatesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2580,7 +2861,7 @@ type ListMandatesRequest struct {
 
 func (x *ListMandatesRequest) Reset() {
 	*x = ListMandatesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2873,7 @@ func (x *ListMandatesRequest) String() string {
 func (*ListMandatesRequest) ProtoMessage() {}
 
 func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2886,7 @@ func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesRequest.ProtoReflect.Descriptor instead.
 func (*ListMandatesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 type MandateStatus struct {
@@ -2625,7 +2906,7 @@ type MandateStatus struct {
 
 func (x *MandateStatus) Reset() {
 	*x = MandateStatus{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2918,7 @@ func (x *MandateStatus) String() string {
 func (*MandateStatus) ProtoMessage() {}
 
 func (x *MandateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2931,7 @@ func (x *MandateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MandateStatus.ProtoReflect.Descriptor instead.
 func (*MandateStatus) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MandateStatus) GetMember() string {
@@ -2711,7 +2992,7 @@ type ListMandatesResponse struct {
 
 func (x *ListMandatesResponse) Reset() {
 	*x = ListMandatesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +3004,7 @@ func (x *ListMandatesResponse) String() string {
 func (*ListMandatesResponse) ProtoMessage() {}
 
 func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +3017,7 @@ func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesResponse.ProtoReflect.Descriptor instead.
 func (*ListMandatesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListMandatesResponse) GetMandates() []*MandateStatus {
@@ -2758,7 +3039,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +3051,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +3064,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListReservationsRequest) GetLimit() uint32 {
@@ -2812,7 +3093,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3105,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3118,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListReservationsResponse) GetMargins() []*Reservation {
@@ -2876,7 +3157,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3169,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3182,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetStatementRequest) GetFormat() string {
@@ -2964,7 +3245,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3257,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3270,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetStatementResponse) GetFiles() map[string]string {
@@ -3017,7 +3298,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3310,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3323,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetProofRequest) GetTarget() *Target {
@@ -3068,7 +3349,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3361,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3374,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -3112,7 +3393,7 @@ type RenewProofRequest struct {
 
 func (x *RenewProofRequest) Reset() {
 	*x = RenewProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3405,7 @@ func (x *RenewProofRequest) String() string {
 func (*RenewProofRequest) ProtoMessage() {}
 
 func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3418,7 @@ func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofRequest.ProtoReflect.Descriptor instead.
 func (*RenewProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RenewProofRequest) GetProof() []byte {
@@ -3156,7 +3437,7 @@ type RenewProofResponse struct {
 
 func (x *RenewProofResponse) Reset() {
 	*x = RenewProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3449,7 @@ func (x *RenewProofResponse) String() string {
 func (*RenewProofResponse) ProtoMessage() {}
 
 func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3462,7 @@ func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofResponse.ProtoReflect.Descriptor instead.
 func (*RenewProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RenewProofResponse) GetProof() []byte {
@@ -3201,7 +3482,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3494,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3507,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -3248,7 +3529,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3541,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3554,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetCycleResponse) GetCycle() uint64 {
@@ -3306,7 +3587,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3599,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3612,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -3358,7 +3639,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3651,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3664,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -3444,7 +3725,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3737,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3750,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetLogResponse) GetEvents() []*Event {
@@ -3488,7 +3769,7 @@ type ListTurnedAwayRequest struct {
 
 func (x *ListTurnedAwayRequest) Reset() {
 	*x = ListTurnedAwayRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3781,7 @@ func (x *ListTurnedAwayRequest) String() string {
 func (*ListTurnedAwayRequest) ProtoMessage() {}
 
 func (x *ListTurnedAwayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3794,7 @@ func (x *ListTurnedAwayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTurnedAwayRequest.ProtoReflect.Descriptor instead.
 func (*ListTurnedAwayRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListTurnedAwayRequest) GetAfter() uint64 {
@@ -3535,7 +3816,7 @@ type ListTurnedAwayResponse struct {
 
 func (x *ListTurnedAwayResponse) Reset() {
 	*x = ListTurnedAwayResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3828,7 @@ func (x *ListTurnedAwayResponse) String() string {
 func (*ListTurnedAwayResponse) ProtoMessage() {}
 
 func (x *ListTurnedAwayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3841,7 @@ func (x *ListTurnedAwayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTurnedAwayResponse.ProtoReflect.Descriptor instead.
 func (*ListTurnedAwayResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListTurnedAwayResponse) GetEvents() []*Event {
@@ -3585,7 +3866,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3878,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3891,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 type GetInfoResponse struct {
@@ -3633,7 +3914,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3926,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3939,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetInfoResponse) GetFirm() string {
@@ -3929,6 +4210,25 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x14ListOutcomesResponse\x126\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\boutcomes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"q\n" +
+	"\x0fReadFeedRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12!\n" +
+	"\fwait_seconds\x18\x02 \x01(\rR\vwaitSeconds\x12'\n" +
+	"\x0fexceptions_only\x18\x03 \x01(\bR\x0eexceptionsOnly\"\xa0\x01\n" +
+	"\tFeedEvent\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x122\n" +
+	"\x06status\x18\x03 \x01(\v2\x1a.korvane.gateway.v1.StatusR\x06status\x125\n" +
+	"\apayment\x18\x04 \x01(\v2\x1b.korvane.gateway.v1.PaymentR\apayment\"q\n" +
+	"\aPayment\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05payer\x18\x03 \x01(\tR\x05payer\x12\x14\n" +
+	"\x05asset\x18\x04 \x01(\tR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\tR\x06amount\"q\n" +
+	"\x10ReadFeedResponse\x125\n" +
+	"\x06events\x18\x01 \x03(\v2\x1d.korvane.gateway.v1.FeedEventR\x06events\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\"\x15\n" +
 	"\x13ListMandatesRequest\"\xee\x01\n" +
 	"\rMandateStatus\x12\x16\n" +
@@ -4012,7 +4312,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"face_today\x18\t \x01(\tR\tfaceToday\x12\x16\n" +
 	"\x06locked\x18\n" +
-	" \x01(\bR\x06locked2\xbc\x0f\n" +
+	" \x01(\bR\x06locked2\x98\x10\n" +
 	"\x0eGatewayService\x12U\n" +
 	"\bInstruct\x12#.korvane.gateway.v1.InstructRequest\x1a$.korvane.gateway.v1.InstructResponse\x12R\n" +
 	"\aApprove\x12\".korvane.gateway.v1.ApproveRequest\x1a#.korvane.gateway.v1.ApproveResponse\x12R\n" +
@@ -4025,7 +4325,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"GetFunding\x12%.korvane.gateway.v1.GetFundingRequest\x1a&.korvane.gateway.v1.GetFundingResponse\"\x03\x90\x02\x01\x12f\n" +
 	"\fGetPositions\x12'.korvane.gateway.v1.GetPositionsRequest\x1a(.korvane.gateway.v1.GetPositionsResponse\"\x03\x90\x02\x01\x12f\n" +
-	"\fListOutcomes\x12'.korvane.gateway.v1.ListOutcomesRequest\x1a(.korvane.gateway.v1.ListOutcomesResponse\"\x03\x90\x02\x01\x12f\n" +
+	"\fListOutcomes\x12'.korvane.gateway.v1.ListOutcomesRequest\x1a(.korvane.gateway.v1.ListOutcomesResponse\"\x03\x90\x02\x01\x12Z\n" +
+	"\bReadFeed\x12#.korvane.gateway.v1.ReadFeedRequest\x1a$.korvane.gateway.v1.ReadFeedResponse\"\x03\x90\x02\x01\x12f\n" +
 	"\fListMandates\x12'.korvane.gateway.v1.ListMandatesRequest\x1a(.korvane.gateway.v1.ListMandatesResponse\"\x03\x90\x02\x01\x12r\n" +
 	"\x10ListReservations\x12+.korvane.gateway.v1.ListReservationsRequest\x1a,.korvane.gateway.v1.ListReservationsResponse\"\x03\x90\x02\x01\x12f\n" +
 	"\fGetStatement\x12'.korvane.gateway.v1.GetStatementRequest\x1a(.korvane.gateway.v1.GetStatementResponse\"\x03\x90\x02\x01\x12Z\n" +
@@ -4049,7 +4350,7 @@ func file_korvane_gateway_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_korvane_gateway_v1_gateway_proto_rawDescData
 }
 
-var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
 	(*Instruction)(nil),                      // 0: korvane.gateway.v1.Instruction
 	(*Trade)(nil),                            // 1: korvane.gateway.v1.Trade
@@ -4084,27 +4385,31 @@ var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
 	(*GetPositionsResponse)(nil),             // 30: korvane.gateway.v1.GetPositionsResponse
 	(*ListOutcomesRequest)(nil),              // 31: korvane.gateway.v1.ListOutcomesRequest
 	(*ListOutcomesResponse)(nil),             // 32: korvane.gateway.v1.ListOutcomesResponse
-	(*ListMandatesRequest)(nil),              // 33: korvane.gateway.v1.ListMandatesRequest
-	(*MandateStatus)(nil),                    // 34: korvane.gateway.v1.MandateStatus
-	(*ListMandatesResponse)(nil),             // 35: korvane.gateway.v1.ListMandatesResponse
-	(*ListReservationsRequest)(nil),          // 36: korvane.gateway.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),         // 37: korvane.gateway.v1.ListReservationsResponse
-	(*GetStatementRequest)(nil),              // 38: korvane.gateway.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),             // 39: korvane.gateway.v1.GetStatementResponse
-	(*GetProofRequest)(nil),                  // 40: korvane.gateway.v1.GetProofRequest
-	(*GetProofResponse)(nil),                 // 41: korvane.gateway.v1.GetProofResponse
-	(*RenewProofRequest)(nil),                // 42: korvane.gateway.v1.RenewProofRequest
-	(*RenewProofResponse)(nil),               // 43: korvane.gateway.v1.RenewProofResponse
-	(*GetCycleRequest)(nil),                  // 44: korvane.gateway.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),                 // 45: korvane.gateway.v1.GetCycleResponse
-	(*GetLogRequest)(nil),                    // 46: korvane.gateway.v1.GetLogRequest
-	(*Event)(nil),                            // 47: korvane.gateway.v1.Event
-	(*GetLogResponse)(nil),                   // 48: korvane.gateway.v1.GetLogResponse
-	(*ListTurnedAwayRequest)(nil),            // 49: korvane.gateway.v1.ListTurnedAwayRequest
-	(*ListTurnedAwayResponse)(nil),           // 50: korvane.gateway.v1.ListTurnedAwayResponse
-	(*GetInfoRequest)(nil),                   // 51: korvane.gateway.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),                  // 52: korvane.gateway.v1.GetInfoResponse
-	nil,                                      // 53: korvane.gateway.v1.GetStatementResponse.FilesEntry
+	(*ReadFeedRequest)(nil),                  // 33: korvane.gateway.v1.ReadFeedRequest
+	(*FeedEvent)(nil),                        // 34: korvane.gateway.v1.FeedEvent
+	(*Payment)(nil),                          // 35: korvane.gateway.v1.Payment
+	(*ReadFeedResponse)(nil),                 // 36: korvane.gateway.v1.ReadFeedResponse
+	(*ListMandatesRequest)(nil),              // 37: korvane.gateway.v1.ListMandatesRequest
+	(*MandateStatus)(nil),                    // 38: korvane.gateway.v1.MandateStatus
+	(*ListMandatesResponse)(nil),             // 39: korvane.gateway.v1.ListMandatesResponse
+	(*ListReservationsRequest)(nil),          // 40: korvane.gateway.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),         // 41: korvane.gateway.v1.ListReservationsResponse
+	(*GetStatementRequest)(nil),              // 42: korvane.gateway.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),             // 43: korvane.gateway.v1.GetStatementResponse
+	(*GetProofRequest)(nil),                  // 44: korvane.gateway.v1.GetProofRequest
+	(*GetProofResponse)(nil),                 // 45: korvane.gateway.v1.GetProofResponse
+	(*RenewProofRequest)(nil),                // 46: korvane.gateway.v1.RenewProofRequest
+	(*RenewProofResponse)(nil),               // 47: korvane.gateway.v1.RenewProofResponse
+	(*GetCycleRequest)(nil),                  // 48: korvane.gateway.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),                 // 49: korvane.gateway.v1.GetCycleResponse
+	(*GetLogRequest)(nil),                    // 50: korvane.gateway.v1.GetLogRequest
+	(*Event)(nil),                            // 51: korvane.gateway.v1.Event
+	(*GetLogResponse)(nil),                   // 52: korvane.gateway.v1.GetLogResponse
+	(*ListTurnedAwayRequest)(nil),            // 53: korvane.gateway.v1.ListTurnedAwayRequest
+	(*ListTurnedAwayResponse)(nil),           // 54: korvane.gateway.v1.ListTurnedAwayResponse
+	(*GetInfoRequest)(nil),                   // 55: korvane.gateway.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),                  // 56: korvane.gateway.v1.GetInfoResponse
+	nil,                                      // 57: korvane.gateway.v1.GetStatementResponse.FilesEntry
 }
 var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	1,  // 0: korvane.gateway.v1.Instruction.side:type_name -> korvane.gateway.v1.Trade
@@ -4141,60 +4446,65 @@ var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	8,  // 31: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
 	29, // 32: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
 	8,  // 33: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
-	3,  // 34: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
-	34, // 35: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
-	5,  // 36: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
-	5,  // 37: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
-	53, // 38: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
-	2,  // 39: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
-	0,  // 40: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
-	47, // 41: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
-	47, // 42: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
-	9,  // 43: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
-	11, // 44: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
-	13, // 45: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
-	15, // 46: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
-	17, // 47: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
-	19, // 48: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
-	21, // 49: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
-	23, // 50: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
-	25, // 51: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
-	28, // 52: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
-	31, // 53: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
-	33, // 54: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
-	36, // 55: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
-	38, // 56: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
-	40, // 57: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
-	42, // 58: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
-	44, // 59: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
-	46, // 60: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
-	49, // 61: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
-	51, // 62: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
-	10, // 63: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
-	12, // 64: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
-	14, // 65: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
-	16, // 66: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
-	18, // 67: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
-	20, // 68: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
-	22, // 69: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
-	24, // 70: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
-	27, // 71: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
-	30, // 72: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
-	32, // 73: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
-	35, // 74: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
-	37, // 75: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
-	39, // 76: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
-	41, // 77: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
-	43, // 78: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
-	45, // 79: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
-	48, // 80: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
-	50, // 81: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
-	52, // 82: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
-	63, // [63:83] is the sub-list for method output_type
-	43, // [43:63] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	8,  // 34: korvane.gateway.v1.FeedEvent.status:type_name -> korvane.gateway.v1.Status
+	35, // 35: korvane.gateway.v1.FeedEvent.payment:type_name -> korvane.gateway.v1.Payment
+	34, // 36: korvane.gateway.v1.ReadFeedResponse.events:type_name -> korvane.gateway.v1.FeedEvent
+	3,  // 37: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
+	38, // 38: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
+	5,  // 39: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
+	5,  // 40: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
+	57, // 41: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
+	2,  // 42: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
+	0,  // 43: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
+	51, // 44: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
+	51, // 45: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
+	9,  // 46: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
+	11, // 47: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
+	13, // 48: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
+	15, // 49: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
+	17, // 50: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
+	19, // 51: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
+	21, // 52: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
+	23, // 53: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
+	25, // 54: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
+	28, // 55: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
+	31, // 56: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
+	33, // 57: korvane.gateway.v1.GatewayService.ReadFeed:input_type -> korvane.gateway.v1.ReadFeedRequest
+	37, // 58: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
+	40, // 59: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
+	42, // 60: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
+	44, // 61: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
+	46, // 62: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
+	48, // 63: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
+	50, // 64: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
+	53, // 65: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
+	55, // 66: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
+	10, // 67: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
+	12, // 68: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
+	14, // 69: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
+	16, // 70: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
+	18, // 71: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
+	20, // 72: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
+	22, // 73: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
+	24, // 74: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
+	27, // 75: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
+	30, // 76: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
+	32, // 77: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
+	36, // 78: korvane.gateway.v1.GatewayService.ReadFeed:output_type -> korvane.gateway.v1.ReadFeedResponse
+	39, // 79: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
+	41, // 80: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
+	43, // 81: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
+	45, // 82: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
+	47, // 83: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
+	49, // 84: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
+	52, // 85: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
+	54, // 86: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
+	56, // 87: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
+	67, // [67:88] is the sub-list for method output_type
+	46, // [46:67] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_korvane_gateway_v1_gateway_proto_init() }
@@ -4219,7 +4529,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 		(*Instruction_ReleaseReservation)(nil),
 	}
 	file_korvane_gateway_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{}
-	file_korvane_gateway_v1_gateway_proto_msgTypes[38].OneofWrappers = []any{
+	file_korvane_gateway_v1_gateway_proto_msgTypes[42].OneofWrappers = []any{
 		(*GetStatementRequest_Cycle)(nil),
 		(*GetStatementRequest_Day)(nil),
 	}
@@ -4229,7 +4539,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_gateway_v1_gateway_proto_rawDesc), len(file_korvane_gateway_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,12 +37,22 @@ const (
 	FeedServiceGetUnsettledProcedure = "/korvane.v1.FeedService/GetUnsettled"
 	// FeedServiceGetLastBatchProcedure is the procedure name of the FeedService's GetLastBatch RPC.
 	FeedServiceGetLastBatchProcedure = "/korvane.v1.FeedService/GetLastBatch"
+	// FeedServiceGetEventsProcedure is the procedure name of the FeedService's GetEvents RPC.
+	FeedServiceGetEventsProcedure = "/korvane.v1.FeedService/GetEvents"
+	// FeedServiceAwaitEventsProcedure is the procedure name of the FeedService's AwaitEvents RPC.
+	FeedServiceAwaitEventsProcedure = "/korvane.v1.FeedService/AwaitEvents"
 	// StatementServiceGetBalancesProcedure is the procedure name of the StatementService's GetBalances
 	// RPC.
 	StatementServiceGetBalancesProcedure = "/korvane.v1.StatementService/GetBalances"
 	// StatementServiceGetMovementsProcedure is the procedure name of the StatementService's
 	// GetMovements RPC.
 	StatementServiceGetMovementsProcedure = "/korvane.v1.StatementService/GetMovements"
+	// StatementServiceGetCreditsProcedure is the procedure name of the StatementService's GetCredits
+	// RPC.
+	StatementServiceGetCreditsProcedure = "/korvane.v1.StatementService/GetCredits"
+	// StatementServiceAwaitCreditsProcedure is the procedure name of the StatementService's
+	// AwaitCredits RPC.
+	StatementServiceAwaitCreditsProcedure = "/korvane.v1.StatementService/AwaitCredits"
 	// StatementServiceGetFinalityProcedure is the procedure name of the StatementService's GetFinality
 	// RPC.
 	StatementServiceGetFinalityProcedure = "/korvane.v1.StatementService/GetFinality"
@@ -70,6 +80,20 @@ var (
 			Procedure:  FeedServiceGetLastBatchProcedure,
 		}
 	})
+	feedServiceGetEventsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_office_proto.Services().ByName("FeedService").Methods().ByName("GetEvents"),
+			Procedure:  FeedServiceGetEventsProcedure,
+		}
+	})
+	feedServiceAwaitEventsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_office_proto.Services().ByName("FeedService").Methods().ByName("AwaitEvents"),
+			Procedure:  FeedServiceAwaitEventsProcedure,
+		}
+	})
 )
 
 // FeedServiceClient is a client for the korvane.v1.FeedService service.
@@ -80,6 +104,10 @@ type FeedServiceClient interface {
 	GetUnsettled(context.Context, *v1.GetUnsettledRequest) (*v1.GetUnsettledResponse, error)
 	// Says how far this authority's shard has come. Honest answers differ.
 	GetLastBatch(context.Context, *v1.GetLastBatchRequest) (*v1.GetLastBatchResponse, error)
+	// Lists what has become of the sides that name the caller, and counterparties' requests to cancel, in the order of the log. It tells nothing from before version 4.
+	GetEvents(context.Context, *v1.GetEventsRequest) (*v1.GetEventsResponse, error)
+	// Waits until GetEvents may have more. Its answer is only a hint.
+	AwaitEvents(context.Context, *v1.AwaitEventsRequest) (*v1.AwaitEventsResponse, error)
 }
 
 // NewFeedServiceClient constructs a client for the korvane.v1.FeedService service. Multiple service
@@ -96,6 +124,10 @@ type FeedServiceHandler interface {
 	GetUnsettled(context.Context, *v1.GetUnsettledRequest) (*v1.GetUnsettledResponse, error)
 	// Says how far this authority's shard has come. Honest answers differ.
 	GetLastBatch(context.Context, *v1.GetLastBatchRequest) (*v1.GetLastBatchResponse, error)
+	// Lists what has become of the sides that name the caller, and counterparties' requests to cancel, in the order of the log. It tells nothing from before version 4.
+	GetEvents(context.Context, *v1.GetEventsRequest) (*v1.GetEventsResponse, error)
+	// Waits until GetEvents may have more. Its answer is only a hint.
+	AwaitEvents(context.Context, *v1.AwaitEventsRequest) (*v1.AwaitEventsResponse, error)
 }
 
 // RegisterFeedServiceHandler registers svc as the korvane.v1.FeedService implementation on server.
@@ -105,6 +137,8 @@ func RegisterFeedServiceHandler(server *connect.Server, svc FeedServiceHandler) 
 		connect.Method{Spec: feedServiceGetOutcomesSpec(), Handler: adapter.getOutcomes},
 		connect.Method{Spec: feedServiceGetUnsettledSpec(), Handler: adapter.getUnsettled},
 		connect.Method{Spec: feedServiceGetLastBatchSpec(), Handler: adapter.getLastBatch},
+		connect.Method{Spec: feedServiceGetEventsSpec(), Handler: adapter.getEvents},
+		connect.Method{Spec: feedServiceAwaitEventsSpec(), Handler: adapter.awaitEvents},
 	)
 }
 
@@ -121,6 +155,14 @@ func (UnimplementedFeedServiceHandler) GetUnsettled(context.Context, *v1.GetUnse
 
 func (UnimplementedFeedServiceHandler) GetLastBatch(context.Context, *v1.GetLastBatchRequest) (*v1.GetLastBatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.FeedService.GetLastBatch is not implemented")
+}
+
+func (UnimplementedFeedServiceHandler) GetEvents(context.Context, *v1.GetEventsRequest) (*v1.GetEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.FeedService.GetEvents is not implemented")
+}
+
+func (UnimplementedFeedServiceHandler) AwaitEvents(context.Context, *v1.AwaitEventsRequest) (*v1.AwaitEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.FeedService.AwaitEvents is not implemented")
 }
 
 type feedServiceClient struct {
@@ -146,6 +188,22 @@ func (c *feedServiceClient) GetUnsettled(ctx context.Context, req *v1.GetUnsettl
 func (c *feedServiceClient) GetLastBatch(ctx context.Context, req *v1.GetLastBatchRequest) (*v1.GetLastBatchResponse, error) {
 	var res v1.GetLastBatchResponse
 	if err := c.client.CallUnary(ctx, feedServiceGetLastBatchSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *feedServiceClient) GetEvents(ctx context.Context, req *v1.GetEventsRequest) (*v1.GetEventsResponse, error) {
+	var res v1.GetEventsResponse
+	if err := c.client.CallUnary(ctx, feedServiceGetEventsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *feedServiceClient) AwaitEvents(ctx context.Context, req *v1.AwaitEventsRequest) (*v1.AwaitEventsResponse, error) {
+	var res v1.AwaitEventsResponse
+	if err := c.client.CallUnary(ctx, feedServiceAwaitEventsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -189,6 +247,30 @@ func (h feedServiceHandler) getLastBatch(ctx context.Context, _ connect.Spec, st
 	return stream.Send(res)
 }
 
+func (h feedServiceHandler) getEvents(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetEventsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetEvents(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h feedServiceHandler) awaitEvents(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.AwaitEventsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AwaitEvents(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 var (
 	statementServiceGetBalancesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
@@ -202,6 +284,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_korvane_v1_office_proto.Services().ByName("StatementService").Methods().ByName("GetMovements"),
 			Procedure:  StatementServiceGetMovementsProcedure,
+		}
+	})
+	statementServiceGetCreditsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_office_proto.Services().ByName("StatementService").Methods().ByName("GetCredits"),
+			Procedure:  StatementServiceGetCreditsProcedure,
+		}
+	})
+	statementServiceAwaitCreditsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_office_proto.Services().ByName("StatementService").Methods().ByName("AwaitCredits"),
+			Procedure:  StatementServiceAwaitCreditsProcedure,
 		}
 	})
 	statementServiceGetFinalitySpec = sync.OnceValue(func() connect.Spec {
@@ -219,6 +315,10 @@ type StatementServiceClient interface {
 	GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error)
 	// Lists all that changed the caller's balances, in the order in which it was applied.
 	GetMovements(context.Context, *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error)
+	// Lists the deposits, transfers and draws that the caller has received, as soon as they are applied.
+	GetCredits(context.Context, *v1.GetCreditsRequest) (*v1.GetCreditsResponse, error)
+	// Waits until GetCredits may have more. Its answer is only a hint.
+	AwaitCredits(context.Context, *v1.AwaitCreditsRequest) (*v1.AwaitCreditsResponse, error)
 	// Says when this ledger applied the commits of some cycles. A cycle is final when both ledgers have.
 	GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error)
 }
@@ -235,6 +335,10 @@ type StatementServiceHandler interface {
 	GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error)
 	// Lists all that changed the caller's balances, in the order in which it was applied.
 	GetMovements(context.Context, *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error)
+	// Lists the deposits, transfers and draws that the caller has received, as soon as they are applied.
+	GetCredits(context.Context, *v1.GetCreditsRequest) (*v1.GetCreditsResponse, error)
+	// Waits until GetCredits may have more. Its answer is only a hint.
+	AwaitCredits(context.Context, *v1.AwaitCreditsRequest) (*v1.AwaitCreditsResponse, error)
 	// Says when this ledger applied the commits of some cycles. A cycle is final when both ledgers have.
 	GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error)
 }
@@ -246,6 +350,8 @@ func RegisterStatementServiceHandler(server *connect.Server, svc StatementServic
 	server.Register(
 		connect.Method{Spec: statementServiceGetBalancesSpec(), Handler: adapter.getBalances},
 		connect.Method{Spec: statementServiceGetMovementsSpec(), Handler: adapter.getMovements},
+		connect.Method{Spec: statementServiceGetCreditsSpec(), Handler: adapter.getCredits},
+		connect.Method{Spec: statementServiceAwaitCreditsSpec(), Handler: adapter.awaitCredits},
 		connect.Method{Spec: statementServiceGetFinalitySpec(), Handler: adapter.getFinality},
 	)
 }
@@ -259,6 +365,14 @@ func (UnimplementedStatementServiceHandler) GetBalances(context.Context, *v1.Get
 
 func (UnimplementedStatementServiceHandler) GetMovements(context.Context, *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.StatementService.GetMovements is not implemented")
+}
+
+func (UnimplementedStatementServiceHandler) GetCredits(context.Context, *v1.GetCreditsRequest) (*v1.GetCreditsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.StatementService.GetCredits is not implemented")
+}
+
+func (UnimplementedStatementServiceHandler) AwaitCredits(context.Context, *v1.AwaitCreditsRequest) (*v1.AwaitCreditsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.StatementService.AwaitCredits is not implemented")
 }
 
 func (UnimplementedStatementServiceHandler) GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error) {
@@ -280,6 +394,22 @@ func (c *statementServiceClient) GetBalances(ctx context.Context, req *v1.GetBal
 func (c *statementServiceClient) GetMovements(ctx context.Context, req *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error) {
 	var res v1.GetMovementsResponse
 	if err := c.client.CallUnary(ctx, statementServiceGetMovementsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *statementServiceClient) GetCredits(ctx context.Context, req *v1.GetCreditsRequest) (*v1.GetCreditsResponse, error) {
+	var res v1.GetCreditsResponse
+	if err := c.client.CallUnary(ctx, statementServiceGetCreditsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *statementServiceClient) AwaitCredits(ctx context.Context, req *v1.AwaitCreditsRequest) (*v1.AwaitCreditsResponse, error) {
+	var res v1.AwaitCreditsResponse
+	if err := c.client.CallUnary(ctx, statementServiceAwaitCreditsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -313,6 +443,30 @@ func (h statementServiceHandler) getMovements(ctx context.Context, _ connect.Spe
 		return err
 	}
 	res, err := h.svc.GetMovements(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h statementServiceHandler) getCredits(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetCreditsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetCredits(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h statementServiceHandler) awaitCredits(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.AwaitCreditsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AwaitCredits(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ const (
 	// GatewayServiceListOutcomesProcedure is the procedure name of the GatewayService's ListOutcomes
 	// RPC.
 	GatewayServiceListOutcomesProcedure = "/korvane.gateway.v1.GatewayService/ListOutcomes"
+	// GatewayServiceReadFeedProcedure is the procedure name of the GatewayService's ReadFeed RPC.
+	GatewayServiceReadFeedProcedure = "/korvane.gateway.v1.GatewayService/ReadFeed"
 	// GatewayServiceListMandatesProcedure is the procedure name of the GatewayService's ListMandates
 	// RPC.
 	GatewayServiceListMandatesProcedure = "/korvane.gateway.v1.GatewayService/ListMandates"
@@ -160,6 +162,14 @@ var (
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
+	gatewayServiceReadFeedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ReadFeed"),
+			Procedure:        GatewayServiceReadFeedProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 	gatewayServiceListMandatesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -258,6 +268,8 @@ type GatewayServiceClient interface {
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
 	// Gives the next page of what the cycles have done with the firm's trades, with no gap or repeat.
 	ListOutcomes(context.Context, *v1.ListOutcomesRequest) (*v1.ListOutcomesResponse, error)
+	// Gives the next page of all that others and the cycles have done to the member, with no gap or repeat. It can wait for more.
+	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error)
 	// Lists the mandates that the member has given, or that the venue has been given.
 	ListMandates(context.Context, *v1.ListMandatesRequest) (*v1.ListMandatesResponse, error)
 	// Lists the open reservations that the member has made, or that are in its favour.
@@ -308,6 +320,8 @@ type GatewayServiceHandler interface {
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
 	// Gives the next page of what the cycles have done with the firm's trades, with no gap or repeat.
 	ListOutcomes(context.Context, *v1.ListOutcomesRequest) (*v1.ListOutcomesResponse, error)
+	// Gives the next page of all that others and the cycles have done to the member, with no gap or repeat. It can wait for more.
+	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error)
 	// Lists the mandates that the member has given, or that the venue has been given.
 	ListMandates(context.Context, *v1.ListMandatesRequest) (*v1.ListMandatesResponse, error)
 	// Lists the open reservations that the member has made, or that are in its favour.
@@ -344,6 +358,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceGetFundingSpec(), Handler: adapter.getFunding},
 		connect.Method{Spec: gatewayServiceGetPositionsSpec(), Handler: adapter.getPositions},
 		connect.Method{Spec: gatewayServiceListOutcomesSpec(), Handler: adapter.listOutcomes},
+		connect.Method{Spec: gatewayServiceReadFeedSpec(), Handler: adapter.readFeed},
 		connect.Method{Spec: gatewayServiceListMandatesSpec(), Handler: adapter.listMandates},
 		connect.Method{Spec: gatewayServiceListReservationsSpec(), Handler: adapter.listReservations},
 		connect.Method{Spec: gatewayServiceGetStatementSpec(), Handler: adapter.getStatement},
@@ -401,6 +416,10 @@ func (UnimplementedGatewayServiceHandler) GetPositions(context.Context, *v1.GetP
 
 func (UnimplementedGatewayServiceHandler) ListOutcomes(context.Context, *v1.ListOutcomesRequest) (*v1.ListOutcomesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.ListOutcomes is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.ReadFeed is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) ListMandates(context.Context, *v1.ListMandatesRequest) (*v1.ListMandatesResponse, error) {
@@ -526,6 +545,14 @@ func (c *gatewayServiceClient) GetPositions(ctx context.Context, req *v1.GetPosi
 func (c *gatewayServiceClient) ListOutcomes(ctx context.Context, req *v1.ListOutcomesRequest) (*v1.ListOutcomesResponse, error) {
 	var res v1.ListOutcomesResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceListOutcomesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) ReadFeed(ctx context.Context, req *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error) {
+	var res v1.ReadFeedResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceReadFeedSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -731,6 +758,18 @@ func (h gatewayServiceHandler) listOutcomes(ctx context.Context, _ connect.Spec,
 		return err
 	}
 	res, err := h.svc.ListOutcomes(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) readFeed(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReadFeedRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReadFeed(ctx, &req)
 	if err != nil {
 		return err
 	}
