@@ -60,6 +60,13 @@ var figures = []figure{
 		})
 		return messages, expect(err, "messages", messages, *trades)
 	}},
+	{name: "feed", times: 3, do: func(ctx context.Context, d *day) (int, error) {
+		_, err := d.gateway.call(ctx, "ReadFeed", `{}`)
+		return 0, err
+	}},
+	{name: "news", times: 5, do: func(ctx context.Context, d *day) (int, error) { return 0, d.hearOfASide(ctx) }},
+	{name: "sese.023x1", times: 2, do: func(ctx context.Context, d *day) (int, error) { return d.instruct(ctx, 128, 16, 1) }},
+	{name: "sese.023x100", times: 2, do: func(ctx context.Context, d *day) (int, error) { return d.instruct(ctx, 16, 8, 100) }},
 	{name: "search", times: 2, do: func(ctx context.Context, d *day) (int, error) {
 		a, err := d.gateway.call(ctx, "SearchTrades", `{"text": "T7"}`)
 		return 0, expect(err, "trades found", len(a.Trades), 1)
@@ -75,7 +82,7 @@ func expect[T comparable](err error, what string, got, want T) error {
 
 // measure prints each time, with pauses between that fall in different parts of a cycle.
 func (f figure) measure(ctx context.Context, d *day) error {
-	fmt.Printf("%-12s", f.name)
+	fmt.Printf("%-13s", f.name)
 	defer fmt.Println()
 	for range f.times {
 		time.Sleep(*cycle / 4)

@@ -52,6 +52,8 @@ type day struct {
 	// pays is the cash that the member is to pay.
 	pays            uint64
 	held, requested []protocol.Identity
+	// feed is how far the member has read that.
+	feed string
 }
 
 func main() {

@@ -24,11 +24,16 @@ const (
 
 // Instruct implements the API.
 func (g *Gateway) Instruct(ctx context.Context, request *gw.InstructRequest) (*gw.InstructResponse, error) {
-	results, err := g.instruct(ctx, request.Instructions, "")
-	return &gw.InstructResponse{Results: results}, err
+	orders, err := g.instruct(ctx, request.Instructions, nil)
+	response := new(gw.InstructResponse)
+	for _, o := range orders {
+		response.Results = append(response.Results, o.result)
+	}
+	return response, err
 }
 
-func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, source string) ([]*gw.Result, error) {
+// instruct returns an order with its result for each instruction. Sources has the message that each was read from, or is nil.
+func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, sources []string) ([]*order, error) {
 	count := int64(len(instructions))
 	if count == 0 || count > MaxInstructions {
 		return nil, refuse(badField, "A call has from 1 to %d instructions.", MaxInstructions)
@@ -43,10 +48,13 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 	var orders []*order
 	inPlace, first := make([]*order, count), make(map[string]*order, count)
 	for i, in := range instructions {
-		o := &order{Instruction: in, source: source, entry: store.Entry{Reference: in.Reference, Body: encode(in), Caller: callerOf(ctx).Name}}
+		o := &order{Instruction: in, entry: store.Entry{Reference: in.Reference, Body: encode(in), Caller: callerOf(ctx).Name}}
 		if same := first[in.Reference]; same != nil && bytes.Equal(same.entry.Body, o.entry.Body) {
 			inPlace[i] = same
 			continue
+		}
+		if sources != nil {
+			o.source = sources[i]
 		}
 		o.plan, o.fault = g.plan(in)
 		first[in.Reference] = o
@@ -67,7 +75,7 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 	})
 	if isUnsealed(err) {
 		fail(orders, err)
-		return resultsOf(ctx, inPlace), nil
+		return withResults(ctx, inPlace), nil
 	}
 	if err != nil {
 		return nil, err
@@ -89,7 +97,7 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 		g.sendEarlier(ctx, remembered)
 	}
 	g.refreshSides(ctx, remembered)
-	return resultsOf(ctx, inPlace), nil
+	return withResults(ctx, inPlace), nil
 }
 
 func stopsNothing(in *gw.Instruction) bool {
@@ -107,11 +115,10 @@ func movedBy(orders []*order) map[uint64]*order {
 	return moved
 }
 
-// resultsOf gives an instruction that another of the call has moved on the result of that.
-func resultsOf(ctx context.Context, orders []*order) []*gw.Result {
+// withResults gives an instruction that another of the call has moved on the result of that.
+func withResults(ctx context.Context, orders []*order) []*order {
 	moved := movedBy(orders)
-	results := make([]*gw.Result, len(orders))
-	for i, o := range orders {
+	for _, o := range orders {
 		if m := moved[o.entry.Number]; m != nil && m.result != nil && (o.entry.Unsent() || !isAnswered(o)) {
 			o.result = m.result
 		}
@@ -119,9 +126,8 @@ func resultsOf(ctx context.Context, orders []*order) []*gw.Result {
 			pointsOf(ctx).recall(&o.entry)
 		}
 		o.result.Reference = o.Reference
-		results[i] = o.result
 	}
-	return results
+	return orders
 }
 
 // refresh learns of amendments before it is believed that a member, a venue or a security is unknown. If the network

@@ -2,14 +2,11 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"mime"
 	"net/http"
 	"net/url"
 	"slices"
@@ -22,7 +19,6 @@ import (
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/internal/tools/iso20022"
 	"korvane.example/korvane/internal/tools/statement"
@@ -130,109 +126,6 @@ func parameters(r *http.Request, known ...string) (url.Values, error) {
 	return query, nil
 }
 
-// charsetOf returns the one that a request's Content-Type names, if any.
-func charsetOf(r *http.Request) (string, error) {
-	_, options, err := mime.ParseMediaType(cmp.Or(r.Header.Get("Content-Type"), "application/xml"))
-	if err != nil {
-		return "", refuse(badField, "Content-Type cannot be read: %v.", err)
-	}
-	return options["charset"], nil
-}
-
-// takeMessage carries out a sese.023, writes a sese.024, and returns the HTTP status to go with it.
-func (g *Gateway) takeMessage(ctx context.Context, w io.Writer, r *http.Request) (int, error) {
-	query, badQuery := parameters(r, "tolerance")
-	charset, badType := charsetOf(r)
-	if err := cmp.Or(badQuery, badType); err != nil {
-		return 0, err
-	}
-	tolerance := query.Get("tolerance")
-	if query.Has("tolerance") && tolerance == "" {
-		return 0, refuse(badField, "tolerance must be an amount.")
-	}
-	message, err := io.ReadAll(io.LimitReader(r.Body, iso20022.MaxSize+1))
-	if err != nil {
-		return 0, err
-	}
-	s, directory, err := g.statement(ctx)
-	if err != nil {
-		return 0, err
-	}
-	reader := iso20022.Reader{Network: s.Network, Member: g.firm.Name(), Directory: directory, Charset: charset}
-	read, err := reader.Read(message)
-	if fault, ok := errors.AsType[*iso20022.Refusal](err); ok && fault.Path != "" {
-		// It may name a member or a security that is new.
-		if err := g.client.Refresh(ctx); err != nil {
-			return 0, fmt.Errorf("%s, unless an amendment has changed that: %w", fault.Error(), err)
-		}
-		s.Network = g.client.Network()
-		reader.Network = s.Network
-		read, err = reader.Read(message)
-	}
-	if err == nil {
-		read, err = g.asFirstRead(ctx, reader, message, read)
-	}
-	maps.Copy(s.BICs, read.BICs) // The answer goes to the branch that asked.
-	if read.MessageID != "" {
-		s.Header = &statement.Header{ID: rand.Text(), Created: time.Now()}
-	}
-	key := append([]byte("message "), reader.Fingerprint(message)...) // This names it among the refusals.
-	if err == nil {
-		err = g.refusedBefore(ctx, key, read.Side.Side.Reference)
-	}
-	var first *store.Entry
-	if err == nil {
-		first, err = g.entry(ctx, read.Side.Side.Reference)
-	}
-	if err == nil && first == nil {
-		err = g.checkTradeDate(&read.Side)
-	}
-	if fault, ok := errors.AsType[*iso20022.Refusal](err); ok {
-		return http.StatusUnprocessableEntity, g.refuseMessage(ctx, w, s, key, fault)
-	} else if err != nil {
-		return 0, err
-	}
-
-	side := read.Side
-	t := tradeOf(s.Network, side.Identity, side.Terms)
-	t.Hold = side.Side.Hold
-	if side.Side.From == protocol.BuyerParty && side.Kind.HasCash() {
-		t.Tolerance = tolerance
-		if tolerance == "" {
-			g.giveDefaultTolerance(t, side.Cash, first)
-		}
-	}
-	source := fmt.Sprintf("%s\nOnly noted: %s", bytes.TrimSpace(textfile.Decode(message)), strings.Join(read.Noted, " "))
-	results, err := g.instruct(ctx, []*gw.Instruction{{Reference: side.Side.Reference, Kind: &gw.Instruction_Side{Side: t}}}, source)
-	if err != nil {
-		return 0, err
-	}
-	if results[0].Outcome != saved {
-		return adviseUnsaved(w, s, g.finalIfStale(t, results[0]))
-	}
-	found, record, err := g.find(ctx, target{own: side.Side.Reference})
-	switch {
-	case err != nil:
-		return 0, err
-	case record.Result.Outcome != saved:
-		return adviseUnsaved(w, s, record.Result)
-	case found.forgotten():
-		return 0, check(protocol.Forgotten)
-	}
-	// The answer to an instruction is always a sese.024, and one message speaks for all the parts of a shaped trade.
-	o, parts := g.outcomeOf(found), found.trade.Parts
-	if parts != nil && !slices.ContainsFunc(parts, func(p client.PartStatus) bool { return p.State != client.Rejected }) {
-		o.Status = parts[len(parts)-1].Status
-		if found.trade.IsRepo() {
-			o.Status = parts[0].Status // That says why.
-		}
-	}
-	if o.State == client.Rejected {
-		return http.StatusOK, s.AdviseOutcome(w, o, time.Time{})
-	}
-	return http.StatusOK, s.AdviseSide(w, found.side, found.standing())
-}
-
 // asFirstRead keeps a repeat from becoming a second side, if the folder has it from a release that went by its declared encoding alone.
 func (g *Gateway) asFirstRead(ctx context.Context, reader iso20022.Reader, message []byte, read iso20022.Instruction) (iso20022.Instruction, error) {
 	if reference := read.Side.Side.Reference; utf8.RuneCountInString(reference) == len(reference) {
@@ -242,6 +135,7 @@ func (g *Gateway) asFirstRead(ctx context.Context, reader iso20022.Reader, messa
 	declared, _ := reader.Read(bytes.TrimPrefix(message, []byte("\ufeff"))) // What cannot be read has no reference.
 	e, err := g.entry(ctx, declared.Side.Side.Reference)
 	if e != nil {
+		declared.Fingerprint = read.Fingerprint
 		read = declared
 	}
 	return read, err
@@ -279,16 +173,11 @@ func (g *Gateway) refuseMessage(ctx context.Context, w io.Writer, s *statement.S
 	return s.AdviseRefusal(w, fault)
 }
 
-// refusedBefore returns the refusal that a message has had, unless an instruction has its reference by now.
-func (g *Gateway) refusedBefore(ctx context.Context, key []byte, reference string) error {
-	earlier, err := store.View(ctx, g.store, func(tx *store.Tx) []byte {
-		if tx.Entry(reference) != nil {
-			return nil
-		}
-		return tx.Refusal(key)
-	})
+// refusedBefore returns the refusal that a message has had, if any.
+func refusedBefore(tx *store.Tx, key []byte, reference string) error {
+	earlier := tx.Refusal(key)
 	if earlier == nil {
-		return err
+		return nil
 	}
 	r := resultOf(&store.Entry{Result: earlier})
 	return &iso20022.Refusal{Reference: reference, Code: r.Reason, Why: "The same was refused before, so it needs a new TxId. " + r.Advice}
@@ -317,7 +206,7 @@ func adviseUnsaved(w io.Writer, s *statement.Statement, r *gw.Result) (int, erro
 }
 
 // advise writes a sese.025 for an instruction whose trade has settled, and otherwise a sese.024.
-func (g *Gateway) advise(ctx context.Context, w io.Writer, r *http.Request) (int, error) {
+func (g *Gateway) advise(ctx context.Context, w *xmlReply, r *http.Request) (int, error) {
 	query, err := parameters(r, "reference", "part", "header")
 	if err != nil {
 		return 0, err

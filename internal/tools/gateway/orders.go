@@ -9,6 +9,7 @@ import (
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
 )
 
 // sideBySide is how many of a call's instructions that cannot be sent together are sent at once.
@@ -24,6 +25,8 @@ type order struct {
 	fault  error
 	entry  store.Entry
 	result *gw.Result
+	// answer is what the network has just said of its side or its trade, unless that left any doubt.
+	answer protocol.Answer
 	// fresh says that this call has recorded it.
 	fresh bool
 	// rivalled says that another instruction has the identity of its whole trade.

@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -118,7 +117,7 @@ func (g *Gateway) routes(sessions *site.Sessions) http.Handler {
 	mux := http.NewServeMux()
 	room := newRoom()
 	mux.Handle("/"+gatewayv1connect.GatewayServiceName+"/", g.forCallers(sessions, room.within(procedures)))
-	mux.Handle("POST /iso20022", g.forCallers(sessions, room.within(g.serveXML(Instruct, g.takeMessage))))
+	mux.Handle("POST /iso20022", g.forCallers(sessions, room.within(g.serveXML(Instruct, g.takeMessages))))
 	mux.Handle("GET /iso20022", g.forCallers(sessions, g.serveXML(Read, g.advise)))
 	mux.Handle("GET "+statementsPath+"{file}", g.forCallers(sessions, room.within(http.HandlerFunc(g.download))))
 	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, r *http.Request) {
@@ -233,9 +232,15 @@ func (e *exchange) Send(message any) error {
 	return nil
 }
 
-func (g *Gateway) serveXML(right string, write func(context.Context, io.Writer, *http.Request) (int, error)) http.HandlerFunc {
+// An xmlReply is one message, or several as the parts of one body.
+type xmlReply struct {
+	bytes.Buffer
+	contentType string
+}
+
+func (g *Gateway) serveXML(right string, write func(context.Context, *xmlReply, *http.Request) (int, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var message bytes.Buffer
+		message := xmlReply{contentType: "application/xml"}
 		var status int
 		point, err := g.call(r.Context(), right, r.Header.Values(api.AtLeastHeader), func(ctx context.Context) (err error) {
 			status, err = write(ctx, &message, r)
@@ -247,7 +252,7 @@ func (g *Gateway) serveXML(right string, write func(context.Context, io.Writer, 
 			return
 		}
 		w.Header().Set(api.PointHeader, point)
-		w.Header().Set("Content-Type", "application/xml")
+		w.Header().Set("Content-Type", message.contentType)
 		w.WriteHeader(status)
 		_, _ = message.WriteTo(w)
 	}

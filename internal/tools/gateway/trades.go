@@ -110,6 +110,8 @@ func (g *Gateway) sendRows(ctx context.Context, orders []*order) (err error) {
 		// may have arrived before, when it was not yet held or released, or a trade under keys that have since been replaced.
 		if a.Saved() && a.Match.Reference == "" && (o.rivalled || !g.isVenue()) || a.Reason == protocol.SideChanged || a.Reason == protocol.BadSignature || mayHaveEnded(o) {
 			doubted = append(doubted, o)
+		} else if a.Answered {
+			o.answer = a.Answer
 		}
 	}
 	if vetoed != nil {

@@ -1,28 +1,20 @@
 package iso20022
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"slices"
+	"strconv"
+	"strings"
 )
 
-// Fingerprint is the same for all the ways of writing one document: with other white space, prefixes, comments or encoding, or with
-// another header. It is nil for what is no sound XML.
-func (reader Reader) Fingerprint(message []byte) []byte {
-	top, err := parse(message, reader.Charset)
-	if err != nil {
-		return nil
-	}
-	_, document := unwrap(top)
-	hash := sha256.New()
-	cmp.Or(document, top).describe(hash)
-	return hash.Sum(nil)
+// fingerprint hashes all that a reading can see of an element. Gateways' folders have these, so they must never change.
+func fingerprint(n *node) []byte {
+	hash := sha256.Sum256(n.describe(make([]byte, 0, 8<<10)))
+	return hash[:]
 }
 
-// describe writes all that a reading can see of an element.
-func (n *node) describe(w io.Writer) {
+func (n *node) describe(b []byte) []byte {
 	var attributes []string
 	for _, a := range n.Attr {
 		if a.Name.Space == "" && a.Name.Local != "xmlns" {
@@ -30,10 +22,28 @@ func (n *node) describe(w io.Writer) {
 		}
 	}
 	slices.Sort(attributes)
-	// One long namespace could be that of thousands of elements.
-	fmt.Fprintf(w, "<%.100q %q %q %q", n.Name.Space, n.Name.Local, attributes, n.trimmed())
-	for _, child := range n.children {
-		child.describe(w)
+	space := n.Name.Space
+	if len(space) > 100 { // One long namespace could be that of thousands of elements.
+		space = fmt.Sprintf("%.100s", space)
 	}
-	fmt.Fprint(w, ">")
+	b = append(appendQuoted(append(appendQuoted(append(b, '<'), space), ' '), n.Name.Local), " ["...)
+	for i, attribute := range attributes {
+		if i > 0 {
+			b = append(b, ' ')
+		}
+		b = appendQuoted(b, attribute)
+	}
+	b = appendQuoted(append(b, "] "...), n.trimmed())
+	for _, child := range n.children {
+		b = child.describe(b)
+	}
+	return append(b, '>')
+}
+
+// appendQuoted is [strconv.AppendQuote], and quicker for plain text.
+func appendQuoted(b []byte, text string) []byte {
+	if strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' || r == '"' || r == '\\' }) {
+		return strconv.AppendQuote(b, text)
+	}
+	return append(append(append(b, '"'), text...), '"')
 }

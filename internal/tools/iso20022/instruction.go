@@ -1,10 +1,12 @@
-// Package iso20022 reads a bank's settlement instruction, a sese.023, as one side of a trade.
+// Package iso20022 reads a bank's settlement instruction, a sese.023, as one side of a trade. It also reads
+// a sese.020, which cancels such an instruction, and a sese.030, which holds or releases one.
 //
 // Every element of a message is honoured, or noted if it only describes the trade, or else the message is
 // refused with that element's path. So an element that this package has never heard of is refused.
 package iso20022
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +30,11 @@ type Instruction struct {
 	// Side is not yet signed. Its reference is the TxId, and its trade id the CmonId, if there is one.
 	// It has no tolerance, since the standard has no place for one. It may be on hold.
 	Side protocol.Obligation
+	// Change is set instead for a sese.020 or a sese.030.
+	Change Change
+	// Fingerprint is the same for all the ways of writing one document: with other white space, prefixes, comments or encoding, or with
+	// another header. It is nil for what is no sound XML.
+	Fingerprint []byte
 	// MessageID is the BizMsgIdr, or empty if the message has no header.
 	MessageID string
 	// BICs has those by which the message names members or the service, the header's first.
@@ -63,8 +70,8 @@ type reading struct {
 	refusal *Refusal
 }
 
-// Read reads one sese.023. A head.001 may come before it, and an envelope of any name may hold both.
-// An error is a [*Refusal], beside which only the instruction's MessageID and BICs are set.
+// Read reads one sese.023, sese.020 or sese.030. A head.001 may come before it, and an envelope of any name may hold both.
+// An error is a [*Refusal], beside which only the instruction's Change, Fingerprint, MessageID and BICs are set.
 func (reader Reader) Read(message []byte) (Instruction, error) {
 	top, err := parse(message, reader.Charset)
 	if err != nil {
@@ -72,22 +79,30 @@ func (reader Reader) Read(message []byte) (Instruction, error) {
 	}
 	r := reading{Reader: reader, Instruction: Instruction{BICs: map[string]string{}}}
 	header, document := unwrap(top)
+	r.Fingerprint = fingerprint(cmp.Or(document, top))
+	is := func(kind string) bool { return strings.HasPrefix(document.Name.Space, namespace+kind+".001.") }
 	switch {
 	case document == nil:
 		r.refuse(top, "OTHR", "the message has no Document")
-	case !strings.HasPrefix(document.Name.Space, namespace+"sese.023.001."):
-		r.refuse(document, "OTHR", "its namespace is %.80q, and not that of a sese.023.001", document.Name.Space)
+	case !is("sese.023") && !is(CancellationRequest) && !is(ModificationRequest):
+		r.refuse(document, "OTHR", "its namespace is %.80q, and not that of a sese.023.001, a sese.020.001 or a sese.030.001", document.Name.Space)
 	default:
 		if header != nil {
 			r.header(header, document)
 		}
-		r.instruction(r.require(document, "SctiesSttlmTxInstr", "OTHR"))
+		if is(CancellationRequest) {
+			r.cancellation(r.require(document, "SctiesTxCxlReq", "OTHR"))
+		} else if is(ModificationRequest) {
+			r.modification(r.require(document, "SctiesSttlmCondsModReq", "OTHR"))
+		} else {
+			r.instruction(r.require(document, "SctiesSttlmTxInstr", "OTHR"))
+		}
 		r.refuse(top.untaken(), "OTHR", "the service cannot honour this element, or it is repeated")
 	}
 	if r.refusal != nil {
 		r.refusal.Reference = r.Side.Side.Reference
 		r.refusal.Side = r.Side.SideID()
-		return Instruction{MessageID: r.MessageID, BICs: r.BICs}, r.refusal
+		return Instruction{Change: r.Change, Fingerprint: r.Fingerprint, MessageID: r.MessageID, BICs: r.BICs}, r.refusal
 	}
 	return r.Instruction, nil
 }
@@ -211,14 +226,20 @@ func faultOfID(id string) string {
 // noReference is the standard's word for none.
 const noReference = "NONREF"
 
+// holds reads a HldInd.
+func (r *reading) holds(hold *node) bool {
+	indicator := r.oneOf(r.require(hold, "Ind", "OTHR"), "OTHR", "true", "false", "1", "0")
+	holds := indicator == "true" || indicator == "1"
+	if holds || r.Change.Kind != "" { // A release names the hold that it ends.
+		r.oneOf(hold.find("Rsn/Cd/Cd"), "OTHR", "PTYH")
+	}
+	return holds
+}
+
 func (r *reading) conditions(parameters *node) {
 	side := &r.Side.Side
 	if hold := parameters.find("HldInd"); hold != nil {
-		indicator := r.oneOf(r.require(hold, "Ind", "OTHR"), "OTHR", "true", "false", "1", "0")
-		side.Hold = indicator == "true" || indicator == "1"
-		if side.Hold {
-			r.oneOf(hold.find("Rsn/Cd/Cd"), "OTHR", "PTYH")
-		}
+		side.Hold = r.holds(hold)
 	}
 	// That is the normal priority. Only a matched trade can be made urgent.
 	r.oneOf(parameters.find("Prty/Nmrc"), "OTHR", "0004")

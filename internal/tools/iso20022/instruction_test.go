@@ -151,7 +151,7 @@ func TestWhatCannotBeHonouredIsRefusedWithItsPath(t *testing.T) {
 		{"ADAADEF0XXX", "BOBBFRP0XXX", "/Message/AppHdr/Fr", "OTHR"},
 		{"</CreDt>", "</CreDt><CpyDplct>COPY</CpyDplct>", "/Message/AppHdr/CpyDplct", "OTHR"},
 		{"</Message>", part("Document") + "</Message>", "TxId", "OTHR"},
-		{"xsd:sese.023", "xsd:sese.020", "/Message/Document", "OTHR"},
+		{"xsd:sese.023", "xsd:sese.021", "/Message/Document", "OTHR"},
 	} {
 		got, err := reader.Read([]byte(edited(c.old, c.new)))
 		refusal, refused := errors.AsType[*Refusal](err)
@@ -257,10 +257,12 @@ func TestAnAccountIsNotTakenForABIC(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
+	f.Add([]byte(cancelSample))
+	f.Add([]byte(holdSample))
 	f.Add([]byte(sample))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		got, err := reader.Read(message)
-		if err == nil && (reader.Network.CheckOneSided(&got.Side) != protocol.OK || got.Side.Name(got.Side.Side.From) != reader.Member) {
+		if err == nil && got.Change.Target == "" && (reader.Network.CheckOneSided(&got.Side) != protocol.OK || got.Side.Name(got.Side.Side.From) != reader.Member) {
 			t.Errorf("it is read as %+v", got.Side)
 		}
 	})
@@ -276,7 +278,7 @@ func BenchmarkRead(b *testing.B) {
 
 func TestAFingerprintIsOfWhatADocumentSays(t *testing.T) {
 	same := func(message string) bool {
-		return slices.Equal(reader.Fingerprint([]byte(message)), reader.Fingerprint([]byte(sample)))
+		return fingerprintOf(message) == fingerprintOf(sample)
 	}
 	prefixed := regexp.MustCompile(`<(/?)(\w)`).ReplaceAllString(strings.Replace(part("Document"), "xmlns=", "xmlns:s=", 1), "<${1}s:$2")
 	for _, message := range []string{

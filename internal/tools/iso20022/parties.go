@@ -160,10 +160,7 @@ func (r *reading) counterparty(root *node, receives bool) string {
 	}
 
 	accounts := root.find("QtyAndAcctDtls")
-	if owner := r.owner(accounts, "SAFE"); owner != "" && owner != r.Member {
-		r.refuse(accounts, "SAFE", "the account belongs to %q, and not to %q", owner, r.Member)
-	}
-	r.expect(accounts.find("AcctOwnr"), r.Member, "SAFE")
+	r.ownAccount(accounts)
 	r.expect(accounts.find("SfkpgPlc"), Service, "INPS")
 	payer, payee := name, r.Member
 	if receives {
@@ -172,6 +169,14 @@ func (r *reading) counterparty(root *node, receives bool) string {
 	r.expect(root.find("CshPties/Dbtr"), payer, "CASH")
 	r.expect(root.find("CshPties/Cdtr"), payee, "CASH")
 	return name
+}
+
+// ownAccount checks the account and its owner that an element names.
+func (r *reading) ownAccount(accounts *node) {
+	if owner := r.owner(accounts, "SAFE"); owner != "" && owner != r.Member {
+		r.refuse(accounts, "SAFE", "the account belongs to %q, and not to %q", owner, r.Member)
+	}
+	r.expect(accounts.find("AcctOwnr"), r.Member, "SAFE")
 }
 
 // header reads a head.001.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/html/charset"
@@ -45,7 +46,11 @@ func parse(message []byte, sentAs string) (*node, error) {
 		decoding = outer.NewDecoder()
 	}
 	_, _, marked := charset.DetermineEncoding(message[:min(len(message), 3)], "")
-	decoder := xml.NewDecoder(transform.NewReader(bytes.NewReader(message), unicode.BOMOverride(decoding)))
+	var text io.Reader = bytes.NewReader(message)
+	if marked || name != "utf-8" {
+		text = transform.NewReader(text, unicode.BOMOverride(decoding))
+	}
+	decoder := xml.NewDecoder(text)
 	at, depth := new(node), 0
 	var encoding string
 	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
@@ -109,11 +114,14 @@ func (n *node) path() string {
 // find follows a path such as "FinInstrmId/ISIN". Of several elements with one name it finds the first, so the others stay untaken.
 func (n *node) find(path string) *node {
 	for name := range strings.SplitSeq(path, "/") {
-		all := n.all(name)
-		if all == nil {
+		if n == nil {
 			return nil
 		}
-		n = all[0]
+		i := slices.IndexFunc(n.children, func(child *node) bool { return child.Name.Local == name && child.Name.Space == n.Name.Space })
+		if i < 0 {
+			return nil
+		}
+		n = n.children[i]
 	}
 	return n
 }
