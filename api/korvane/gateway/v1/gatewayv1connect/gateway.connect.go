@@ -254,7 +254,7 @@ type GatewayServiceClient interface {
 	Decline(context.Context, *v1.DeclineRequest) (*v1.DeclineResponse, error)
 	// Says what has become of an instruction, and of its trade.
 	Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error)
-	// Finds a member's open trades by a trade id or by either party's reference, however they came. It reads every open trade.
+	// Finds a member's open trades by a trade id or by either party's reference, however they came. The authorities look through every open trade.
 	SearchTrades(context.Context, *v1.SearchTradesRequest) (*v1.SearchTradesResponse, error)
 	// Lists the instructions that are awaiting_approval, withheld or unknown, oldest first.
 	ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error)
@@ -306,7 +306,7 @@ type GatewayServiceHandler interface {
 	Decline(context.Context, *v1.DeclineRequest) (*v1.DeclineResponse, error)
 	// Says what has become of an instruction, and of its trade.
 	Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error)
-	// Finds a member's open trades by a trade id or by either party's reference, however they came. It reads every open trade.
+	// Finds a member's open trades by a trade id or by either party's reference, however they came. The authorities look through every open trade.
 	SearchTrades(context.Context, *v1.SearchTradesRequest) (*v1.SearchTradesResponse, error)
 	// Lists the instructions that are awaiting_approval, withheld or unknown, oldest first.
 	ListOpen(context.Context, *v1.ListOpenRequest) (*v1.ListOpenResponse, error)
