@@ -80,6 +80,8 @@ type Client struct {
 	spacings spacings
 	// Kinds of call that take different times each learn their own.
 	submitPace, reservePace, mandatePace, sealPace, transactionPace, readPace, pagePace, fundingPace pace
+	// longPage is the bytes from which a page of outcomes is worth asking for the next before it is agreed on.
+	longPage int
 }
 
 // An Option changes how a Client behaves.
@@ -99,7 +101,7 @@ func (c *Client) now() time.Time { return time.Now().Add(c.clockOffset) }
 // New returns a client of the network. It connects to each node on first use, and
 // follows seats as they change hands. The network learns those handovers too.
 func New(network *protocol.Network, options ...Option) *Client {
-	c := &Client{dialer: dialTCP}
+	c := &Client{dialer: dialTCP, longPage: 64 << 10}
 	c.network.Store(network)
 	c.submitPace.mean.Store(int64(firstSubmitPace))
 	c.refreshes.turn = make(chan struct{}, 1)

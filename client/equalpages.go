@@ -5,12 +5,19 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	pb "korvane.example/korvane/api/korvane/v1"
 )
 
 // equalPages lets the answers to one question share the work of reading them. Honest authorities of one release
 // give the same bytes, so a page is decoded once and not three times. Each still counts only because its authority has sent it all.
 type equalPages struct {
+	// hint is offered the cursor of each new page of at least long bytes, before that is decoded.
+	hint chan<- *pb.Cursor
+	long int
+
 	mu    sync.Mutex
 	pages []*knownPage
 }
@@ -44,6 +51,12 @@ func (e *equalPages) decode(data []byte, into *pb.GetOutcomesResponse, afresh fu
 		into.Unlisted = m.Unlisted
 		return nil
 	}
+	if len(data) >= e.long {
+		select {
+		case e.hint <- nextIn(data):
+		default:
+		}
+	}
 	err := afresh()
 	if !isNew {
 		return err
@@ -56,6 +69,27 @@ func (e *equalPages) decode(data []byte, into *pb.GetOutcomesResponse, afresh fu
 		page.first = into.Outcomes[0]
 	}
 	return err
+}
+
+// nextField is the number of a page's cursor.
+const nextField = 2
+
+// nextIn returns the cursor in an encoded page, or nil.
+func nextIn(data []byte) *pb.Cursor {
+	for len(data) > 0 {
+		number, kind, size := protowire.ConsumeField(data)
+		if size < 0 {
+			break
+		}
+		if number == nextField && kind == protowire.BytesType {
+			encoded, _ := protowire.ConsumeBytes(data[1:size])
+			next := new(pb.Cursor)
+			_ = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, next) // It is only a guess.
+			return next
+		}
+		data = data[size:]
+	}
+	return nil
 }
 
 func (e *equalPages) find(data []byte) (_ *knownPage, isNew bool) {

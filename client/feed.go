@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,11 @@ type Cursor struct {
 
 // String writes the cursor as four numbers with dots between.
 func (c Cursor) String() string {
-	return fmt.Sprintf("%d.%d.%d.%d", c.Cycle, c.Shard, c.FirstCycle, c.Row)
+	b := strconv.AppendUint(make([]byte, 0, 64), c.Cycle, 10) // A statement has one in each row.
+	for _, number := range [...]uint64{uint64(c.Shard), c.FirstCycle, uint64(c.Row)} {
+		b = strconv.AppendUint(append(b, '.'), number, 10)
+	}
+	return string(b)
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -224,6 +229,8 @@ type shardFeed struct {
 	held     []Outcome
 	unlisted uint64
 	next     Cursor // after those
+	// guess is the page that is thought to come next, if that is on its way already.
+	guess *pageRequest
 }
 
 // readAhead begins to read pages of a cycle until it has so many outcomes, unless it has some. It reports whether any are on their way.
@@ -327,12 +334,7 @@ func (s *shardFeed) fill(ctx context.Context) error {
 		case <-ctx.Done():
 			return &UnansweredError{Group: protocol.Council, Cause: ctx.Err()}
 		}
-		asked := to // Calls that are not waited for may outlive this turn.
-		page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
-			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{
-				Pass: authToken, Shard: from.Shard, From: from.message(), ToCycle: asked, ExceptionsOnly: s.exceptionsOnly, OmitOnTime: s.omitOnTime,
-			})
-		})
+		page, err := s.page(ctx, from, to)
 		switch {
 		case err != nil:
 			return err
@@ -355,6 +357,60 @@ func (s *shardFeed) fill(ctx context.Context) error {
 	}
 }
 
+// A pageRequest is a page of outcomes that is being agreed on.
+type pageRequest struct {
+	from   Cursor
+	cancel context.CancelFunc
+	// hint has where the first long answer says that the next page begins.
+	hint chan *pb.Cursor
+
+	done chan struct{} // The fields below are set once this is closed.
+	page shardPage
+	err  error
+}
+
+// page returns the page at a cursor. In a long feed it asks for the next as soon as one authority says where that begins, so that the
+// nodes make it while this one is decoded. It is used only if three agree on that place, so a liar wastes one page at most.
+func (s *shardFeed) page(ctx context.Context, from Cursor, to uint64) (shardPage, error) {
+	r := s.guess
+	s.guess = nil
+	if r != nil && r.from != from {
+		r.cancel()
+		r = nil
+	}
+	if r == nil {
+		r = s.request(ctx, from, to)
+	}
+	var next *pb.Cursor
+	select {
+	case next = <-r.hint:
+	case <-r.done:
+		if len(r.hint) > 0 {
+			next = r.page.next.message()
+		}
+	}
+	if next != nil && next.Cycle >= from.Cycle && next.Cycle <= to {
+		s.guess = s.request(ctx, Cursor{Cycle: next.Cycle, Shard: from.Shard, FirstCycle: next.FirstCycle, Row: next.Row}, to)
+	}
+	<-r.done
+	return r.page, r.err
+}
+
+func (s *shardFeed) request(ctx context.Context, from Cursor, to uint64) *pageRequest {
+	r := &pageRequest{from: from, hint: make(chan *pb.Cursor, 1), done: make(chan struct{})}
+	ctx, r.cancel = context.WithCancel(ctx)
+	go func() {
+		defer close(r.done)
+		defer r.cancel()
+		r.page, r.err = s.handle.agreeOnPage(ctx, from.Shard, r.hint, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
+			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{
+				Pass: authToken, Shard: from.Shard, From: from.message(), ToCycle: to, ExceptionsOnly: s.exceptionsOnly, OmitOnTime: s.omitOnTime,
+			})
+		})
+	}()
+	return r
+}
+
 func (c Cursor) message() *pb.Cursor {
 	return &pb.Cursor{Cycle: c.Cycle, FirstCycle: c.FirstCycle, Row: c.Row}
 }
@@ -374,9 +430,9 @@ type shardPage struct {
 }
 
 // agreeOnPage returns the page that three authorities give. If they say that it is early, one of
-// them may only be lagging, so that is no more than a reason to ask again.
-func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(context.Context, *node, *pb.Pass) (pageMessage, error)) (shardPage, error) {
-	pages := new(equalPages)
+// them may only be lagging, so that is no more than a reason to ask again. Hint may be nil.
+func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, hint chan<- *pb.Cursor, call func(context.Context, *node, *pb.Pass) (pageMessage, error)) (shardPage, error) {
+	pages := &equalPages{hint: hint, long: h.client.longPage}
 	ctx = context.WithValue(ctx, equalPagesKey{}, pages)
 	p := poll[shardPage]{
 		client: h.client, group: protocol.Council, shard: new(int(shard)), pace: &h.client.pagePace, rows: 1, need: believed(protocol.Council),

@@ -103,6 +103,7 @@ func TestAFeedHasNoGapOrRepeatWhereverItIsResumed(t *testing.T) {
 		"hides":        byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = nil }),
 		"repeats":      byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = append(m.Outcomes, m.Outcomes...) }),
 		"skips ahead":  byzantineIn(func(m *pb.GetOutcomesResponse) { m.Next = &pb.Cursor{Cycle: 99} }),
+		"skips a row":  byzantineIn(func(m *pb.GetOutcomesResponse) { m.Next = &pb.Cursor{Cycle: 5, FirstCycle: 5, Row: 1} }),
 		"miscounts":    byzantineIn(func(m *pb.GetOutcomesResponse) { m.Unlisted++ }),
 		"says 'early'": byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes, m.Next, m.Early = nil, nil, true }),
 		"is hollow":    byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = []*pb.Outcome{{}} }),
@@ -120,6 +121,19 @@ func TestAFeedHasNoGapOrRepeatWhereverItIsResumed(t *testing.T) {
 		}
 		if !slices.Equal(got, []string{"4 0", "4 1", "5 0", "5 1"}) {
 			t.Fatalf("%q", got)
+		}
+
+		// Now each page counts as long, so the next is asked for on the word of whoever answers first.
+		w.alice.client.longPage = 0
+		var whole []string
+		for page, err := range w.alice.Outcomes(w.ctx, Cursor{Cycle: 4}, 5) {
+			w.must(err)
+			for _, o := range page.Outcomes {
+				whole = append(whole, o.TradeID)
+			}
+		}
+		if !slices.Equal(whole, got) {
+			t.Fatalf("with pages asked for ahead: %q", whole)
 		}
 	})
 }

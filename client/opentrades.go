@@ -86,7 +86,7 @@ func (h *Handle) listOpen(ctx context.Context, list openList) iter.Seq2[Outcome,
 		next.Cycle = list.after
 		for tries := 0; int(next.Shard) < len(list.batches); {
 			from := next
-			page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
+			page, err := h.agreeOnPage(ctx, from.Shard, nil, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
 				return n.feed.GetUnsettled(ctx, &pb.GetUnsettledRequest{Pass: authToken, Shard: from.Shard, From: from.message(), ToBatch: list.batches[from.Shard], Only: list.only})
 			})
 			if err != nil {

@@ -59,6 +59,9 @@ var (
 // would tidy or doubt. Text that begins with an apostrophe gets one too, so that taking one off always gives the original.
 // A formula after a semicolon gets an apostrophe as well.
 func Inert(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return (r < '0' || r > '9') && (r|' ' < 'a' || r|' ' > 'z') }) {
+		return text // Most names and ids have only plain letters and digits.
+	}
 	if strings.ContainsAny(text, ";\t\r\n") && innerFormula.MatchString(text) {
 		return "'" + innerFormula.ReplaceAllString(text, "$1'$2")
 	}

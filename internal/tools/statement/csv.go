@@ -22,6 +22,10 @@ var OutcomeColumns = []string{
 
 // OutcomeRow returns an outcome as a row of CSV.
 func OutcomeRow(o *client.Outcome) []string {
+	return appendOutcome(make([]string, 0, len(OutcomeColumns)), o)
+}
+
+func appendOutcome(row []string, o *client.Outcome) []string {
 	shortfall := ""
 	if o.Shortfall.ShortfallAmount > 0 {
 		shortfall = number(o.Shortfall.ShortfallAmount)
@@ -39,11 +43,12 @@ func OutcomeRow(o *client.Outcome) []string {
 		partOf = []string{number(uint64(p.Part)), number(uint64(p.Parts)), number(p.TradeQuantity), number(p.TradeCash)}
 	}
 	partOf[0] = cmp.Or(o.Leg().String(), partOf[0])
-	return append([]string{
+	row = append(row,
 		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), textfile.Inert(o.TradeID), textfile.Inert(o.Buyer), textfile.Inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
 		number(o.FirstCycle), string(o.Reason), textfile.Inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, obligationReference(o), o.Next.String(),
-	}, append(partOf, textfile.Inert(o.Venue), optionalDate(o.SettlementDate), optionalDate(cmp.Or(o.TriedUntil, o.LastDay)),
-		textfile.Inert(o.BuyerReference), textfile.Inert(o.SellerReference))...)
+	)
+	return append(append(row, partOf...), textfile.Inert(o.Venue), optionalDate(o.SettlementDate), optionalDate(cmp.Or(o.TriedUntil, o.LastDay)),
+		textfile.Inert(o.BuyerReference), textfile.Inert(o.SellerReference))
 }
 
 func optionalDate(date protocol.Date) string {
@@ -59,11 +64,16 @@ func number(n uint64) string { return strconv.FormatUint(n, 10) }
 
 func (s *Statement) outcomesCSV(ctx context.Context, out io.Writer) error {
 	w := csv.NewWriter(out)
+	var row []string
 	_ = w.Write(append(slices.Clip(OutcomeColumns), "final"))
 	if err := s.eachPage(ctx, s.selection(), func(page client.Page) error {
+		if len(page.Outcomes) == 0 {
+			return nil
+		}
+		final := timestamp(s.finalAt(page.Outcomes[0].Cycle)) // A page is of one cycle.
 		for i := range page.Outcomes {
-			o := &page.Outcomes[i]
-			_ = w.Write(append(OutcomeRow(o), timestamp(s.finalAt(o.Cycle))))
+			row = append(appendOutcome(row[:0], &page.Outcomes[i]), final)
+			_ = w.Write(row)
 		}
 		return w.Error()
 	}); err != nil {
