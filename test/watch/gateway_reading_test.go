@@ -209,7 +209,7 @@ func (g gateway) several(messages ...string) (answers []string) {
 		_, _ = io.WriteString(part, message)
 	}
 	check(g.t, parts.Close())
-	request, _ := http.NewRequestWithContext(g.t.Context(), "POST", g.url+"/iso20022", &body)
+	request, _ := http.NewRequestWithContext(g.t.Context(), http.MethodPost, g.url+"/iso20022", &body)
 	request.Header.Set("Content-Type", "multipart/mixed; boundary="+parts.Boundary())
 	request.Header.Set("Authorization", "Bearer "+g.token)
 	response, err := g.client.Do(request)

@@ -163,3 +163,36 @@ func TestBalancesShowWhatIsPledged(t *testing.T) {
 		story.Want(t, "Ada's cash", ledger.Balances(w.Records[cash], 0, cycle), []ledger.Amount{{Amount: 100, Pledged: 30}})
 	}
 }
+
+func TestCreditsAreToldOnceAndAsSoonAsTheyAreApplied(t *testing.T) {
+	w := story.New(t)
+	cash, at := w.Ledgers[protocol.ReserveLedger], ledger.Place{Cycle: 1}
+	read := func(cycle, version uint64) (amounts []int64) {
+		credits, next, more := ledger.Credits(w.Records[cash], 0, at, cycle, version)
+		story.Want(t, "whether there is more", more, false)
+		at = next
+		for _, e := range credits {
+			amounts = append(amounts, e.Changes[0].Amount)
+		}
+		return amounts
+	}
+	w.Deposit("bob", "CASH", 100)
+	w.Deposit("ada", "GILT", 1)
+	w.Deposit("ada", "CASH", 10)
+	deposited := w.Height(protocol.ReserveLedger)
+	w.Place(w.NewTransaction(protocol.Transfer, "ada", "bob", "CASH", 1))
+	w.Place(w.NewTransaction(protocol.Transfer, "bob", "ada", "CASH", 2))
+	w.Trade("bob", "ada", "GILT", 1, 50)
+	w.Settle()
+	margin := w.Reserve("bob", "ada", "CASH", 3)
+	w.Run()
+	w.End(protocol.Draw, margin)
+	w.Run()
+	now := w.Height(protocol.ReserveLedger)
+
+	story.Want(t, "up to an earlier version", read(0, deposited), []int64{10})
+	story.Want(t, "in a cycle that the reader takes for open", read(0, now), []int64{2})
+	story.Want(t, "in the next", read(1, now), []int64{3})
+	story.Want(t, "at an earlier point", read(0, deposited), nil)
+	story.Want(t, "once more", read(1, now), nil)
+}
