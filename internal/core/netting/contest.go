@@ -41,8 +41,9 @@ func (f *fitting) contest() (complete bool) {
 		aside = f.struck
 		ranks = contested.ranks(aside)
 		count = f.size
-	} else if count > f.limits.Contested {
-		if count/mostOverflow >= f.limits.Contested {
+	} else if count > f.mostContested() {
+		if count/mostOverflow >= f.mostContested() {
+			f.hurried = f.awaited()
 			return false
 		}
 		complete = false
@@ -51,7 +52,7 @@ func (f *fitting) contest() (complete bool) {
 		f.steps += 2 * int64(opened)
 		ranks = contested.ranks(aside)
 		count = ranks[len(ranks)-1]
-		if count > f.limits.Contested {
+		if count > f.mostContested() {
 			aside = f.asideOrSmall()
 			f.steps += 2 * int64(opened)
 			ranks = contested.ranks(aside)
@@ -78,7 +79,8 @@ func (f *fitting) contest() (complete bool) {
 		Priced:    f.priceable(),
 		Funds:     level,
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
-		Steps:     searchSteps,
+		Steps:     f.searchSteps(searchSteps),
+		Prompt:    f.awaited(),
 		Crowded:   crowded,
 		Others:    f.size - count,
 		Purchases: purchases,
@@ -95,18 +97,19 @@ func (f *fitting) contest() (complete bool) {
 	f.steps += fit.Steps + int64(count)
 	f.adopt(fit, positions)
 	f.searched = true
+	f.hurried = f.hurried || f.awaited() && (fit.Steps >= promptSearchSteps || !complete)
 	f.finished = f.priceable() && crowded && fit.Finished
 	return complete
 }
 
 // priceable reports whether the book may have the priced search. A larger one has time for it only in a draft. See journal/76-drafts.md.
 func (f *fitting) priceable() bool {
-	return f.Priced && f.Effort == search.Deep && (f.length <= f.limits.Contested || f.touched != nil)
+	return f.Priced && f.Effort == search.Deep && (f.length <= f.limits.Contested || f.Prompt || f.touched != nil)
 }
 
 // crowded reports whether so many opened obligations send the book whole to the search.
 func (f *fitting) crowded(opened int) bool {
-	return f.length <= f.limits.Crowded && 4*opened >= f.size
+	return f.length <= f.limits.Crowded && (!f.awaited() || f.length <= promptContested) && 4*opened >= f.size
 }
 
 // overrun reports whether those that have been opened so far do.
@@ -141,7 +144,7 @@ func sizeClass(cash int64) int {
 func (f *fitting) asideOrSmall() bitmap {
 	counts := make([][512]int, countingParts)
 	f.eachOpened(func(part int, _ uint32, o *Obligation) { counts[part][sizeClass(o.Cash)]++ })
-	tooSmall, room := len(counts[0])-1, f.limits.Contested/2
+	tooSmall, room := len(counts[0])-1, f.mostContested()/2
 	for ; tooSmall > 0; tooSmall-- {
 		for part := range counts {
 			room -= counts[part][tooSmall]
@@ -177,7 +180,7 @@ func (f *fitting) asideOrBusy() bitmap {
 	}
 	aside := slices.Clone(f.aside)
 	f.eachOpened(func(_ int, position uint32, o *Obligation) {
-		if min(opened[o.Buyer], opened[o.Seller]) > f.limits.Contested/busyDivisor {
+		if min(opened[o.Buyer], opened[o.Seller]) > f.mostContested()/busyDivisor {
 			aside.add(position)
 		}
 	})

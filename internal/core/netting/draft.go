@@ -55,7 +55,7 @@ func (s *accountSet) addAll(e *entry) {
 // The next draft, and a fit with [Request.FromDraft], begin from this one,
 // unless a party to those is beyond the given count of members. There are no legs if no draft could be made.
 //
-// In version 4 the first draft is a whole one, and so is any that follows a hurried repair. That may take long, and can be abandoned.
+// In version 4 the first draft is a whole one, and so is any that follows a hurried repair, or finds too much changed. That may take long, and can be abandoned.
 func (t *Tally) Draft(struck []uint32, request Request, members int) Fit {
 	return t.redraft(struck, request, members, true)
 }
@@ -88,17 +88,21 @@ func (t *Tally) redraft(struck []uint32, request Request, members int, described
 	t.catchUp()
 	t.strike(struck)
 	b := largeBook{Tally: t, size: t.length - len(struck)}
-	if described && request.Prompt && (t.draft == nil || t.draft.hurried) {
-		t.replaced = &replacement{draft: t.draft}
-		request.leisurely = true
-	}
 	fit := unlessItPanics(func() (fit Fit) {
-		request.heedStop()
-		switch {
-		case request.leisurely && t.draft != nil:
-			t.draft = newDraft(b, request) // The accounts keep the numbers by which the last draft knows them.
-		case t.draft == nil || !t.draft.repair(b, request):
+		// A draft that is to be bettered stays as it is, and its accounts keep their numbers, in case the new one is abandoned.
+		betters := t.draft != nil && t.draft.hurried && described
+		if !betters && (t.draft == nil || !t.draft.repair(b, request)) {
 			t.renumber(members)
+		}
+		if t.draft == nil && !described {
+			return fit // So much has changed that a mend cannot help.
+		}
+		if t.draft == nil || betters {
+			if request.Prompt {
+				t.replaced = &replacement{draft: t.draft}
+				request.leisurely = true
+			}
+			request.heedStop()
 			t.draft = newDraft(b, request)
 		}
 		request.heedStop()

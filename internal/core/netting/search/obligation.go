@@ -14,6 +14,7 @@ import (
 func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 	s := newSolver(d)
 	s.limit = cmp.Or(request.Steps, math.MaxInt64)
+	s.prompt = request.Prompt
 	s.rough = request.Rough && len(s.entries) > largeBook
 	p := problem{short: short, contested: s.contested(short)}
 	p.least = d.findFloor(short, &s.meter)
@@ -81,6 +82,7 @@ type solver struct {
 	meter
 	limit     int64      // the step at which the stages that only improve a choice stop
 	rough     bool       // whether the caller will finish the choice
+	prompt    bool       // [Request.Prompt]
 	spent     []bool     // by member: whether one of its entries has spent its share of putBack, or one of its accounts that of giveWay
 	lapped    []bool     // by account: whether it has gone round its debits maxLaps times
 	standings []standing // by account

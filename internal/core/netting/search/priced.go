@@ -61,6 +61,7 @@ func (s *solver) rival() *solver {
 	other := newSolver(d)
 	other.limit = s.limit
 	other.rough = s.rough
+	other.prompt = s.prompt
 	other.worth = s.worth
 	other.add([]meter{s.meter})
 	return other
