@@ -28,7 +28,12 @@ func (b Book) asLarge() largeBook {
 	if b.small == nil {
 		return b.large
 	}
-	t := NewTally(Limits{Waits: b.tally.limits.Waits}, nil)
+	return b.enlarged(Limits{Waits: b.tally.limits.Waits})
+}
+
+// enlarged returns a small book as a large one, under limits that make it so.
+func (b Book) enlarged(limits Limits) largeBook {
+	t := NewTally(limits, nil)
 	t.carried = b.tally.carried
 	for _, list := range b.tally.lists {
 		t.Add(list)

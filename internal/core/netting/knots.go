@@ -14,19 +14,14 @@ import (
 // gives each knot to package unwind first. Its deliveries are then tied: the peel and the search leave them alone if they can.
 
 const (
-	// A knot has at least leastKnot deliveries. Its accounts that cannot spare a part in sparePart of their sales pass on half of all, and
-	// it holds at most heldFactor times what is lacking. If it holds only half of that, as early in an auction, a part in sparePart is enough.
-	leastKnot  = 16
-	sparePart  = 16
-	heldFactor = 4
-	// Whatever it holds, it is a knot if three quarters is passed on by accounts that hold nothing, and keep at most a part in brokerPart.
-	brokerPart = 64
+	// A knot has at least leastKnot deliveries.
+	leastKnot = 16
+	// A small book is fitted as a large one if knots have leastKnotted of its obligations, and a part in knottedPart.
+	leastKnotted, knottedPart = 1 << 11, 8
 	// A repair unties knots of at most knotRows deliveries, and knotFactor more for each obligation that is new to it. No fit unties over mostKnotRows.
 	knotRows     = 1 << 20
 	knotFactor   = 4
 	mostKnotRows = 1 << 24
-	// mostUntied bounds the sum of a knot's quantities.
-	mostUntied = 1 << 60
 )
 
 // A knot is a security, and the choice that package unwind has made in it.
@@ -93,7 +88,7 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 
 // findKnots returns the knots among the securities of some accounts, the largest first. If they have too many deliveries, the largest are left to the peel.
 func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (knots []knot) {
-	if !f.Prompt || f.WithoutSearch || f.Effort != search.Deep {
+	if !f.unties() {
 		return nil
 	}
 	seen := newBitmap(len(f.assets))
@@ -147,32 +142,42 @@ func (as *accounts) assetAt(number uint32) protocol.Asset {
 func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64) {
 	security := &f.assets[id]
 	held = make([]int64, len(security.accounts))
-	var sold, passed, brokered, lacking, holdings int64
+	var g unwind.Gauge
 	for index := range security.accounts {
 		a := &security.accounts[index]
-		sales := a.outflow.Capped()
-		if sales >= mostUntied-sold {
-			return nil
-		}
-		held[index] = min(sales, f.Funds.Of(protocol.AccountOf(a.member, id)))
-		balance := a.net.Plus(held[index]).Capped()
-		if balance < sales/sparePart {
-			passed += sales + min(0, a.net.Capped())
-		}
-		if held[index] == 0 && balance <= sales/brokerPart {
-			brokered += sales + min(0, balance)
-		}
-		sold += sales
-		holdings += held[index]
-		lacking -= min(0, balance)
+		held[index] = min(a.outflow.Capped(), f.Funds.Of(protocol.AccountOf(a.member, id)))
+		g.Add(held[index], a.outflow.Capped(), a.net.Capped())
 	}
-	passing := passed >= sold/2 && (holdings/heldFactor <= lacking || f.tied[id])
-	bare := passed >= sold/sparePart && holdings <= lacking/2
-	if !passing && !bare && brokered < sold-sold/4 {
+	if !g.IsKnot(f.tied[id]) {
 		return nil
 	}
 	return held
 }
+
+// knotted reports whether so much of a small book is in knots that it had better be fitted as a large one.
+func (b *smallBook) knotted(request Request) bool {
+	if !request.unties() || request.Rule != ByObligation {
+		return false
+	}
+	count := 0
+	for deliveries, accounts := range b.Securities() {
+		if deliveries < leastKnot {
+			continue
+		}
+		var g unwind.Gauge
+		for a := range accounts {
+			if a.Outflow > 0 {
+				g.Add(min(a.Outflow, request.Funds.Of(a.Account)), a.Outflow, a.Net)
+			}
+		}
+		if g.Lacks() && g.IsKnot(false) {
+			count += deliveries
+		}
+	}
+	return count >= max(leastKnotted, b.Len()/knottedPart)
+}
+
+func (r *Request) unties() bool { return r.Prompt && !r.WithoutSearch && r.Effort == search.Deep }
 
 // deliveriesIn lists a security's deliveries that are not struck, by seller. It follows many chains in step, so that their cache misses overlap.
 func (f *fitting) deliveriesIn(id protocol.Asset) []unwind.Delivery {

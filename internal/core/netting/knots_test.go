@@ -67,16 +67,18 @@ func TestKnotsKeepEveryPromise(t *testing.T) {
 // Such small lots suit the search best, so here it still settles 0.7 points more.
 func TestOpenRingsTakeFewStepsAndLoseLittleMore(t *testing.T) {
 	m := ringMarket(rand.New(rand.NewPCG(1, 0)), 20_000, 200, 8, 10, 1e8)
-	fit := func(prompt bool) Fit {
-		request := m.request(ByObligation)
-		request.Priced, request.Fairer, request.Bounded, request.Prompt = true, true, true, prompt
-		request.Effort = search.Deep
+	m.struck = []uint32{7, 5000}
+	for _, small := range []int{1000, DefaultLimits().Small} {
 		limits := DefaultLimits()
-		limits.Small = 1000
-		return m.open(limits).Fit(request)
-	}
-	before, now := fit(false), fit(true)
-	if now.Steps > before.Steps/3 || before.Lost.Plus(m.open(DefaultLimits()).Value().Capped()/100).Less(now.Lost) || len(now.Spenders) > 0 || now.Unsearched {
-		t.Errorf("version 4 loses %v in %d steps, and version 3 loses %v in %d", now.Lost, now.Steps, before.Lost, before.Steps)
+		limits.Small = small
+		book, request := m.open(limits), m.request(ByObligation)
+		request.Priced, request.Fairer, request.Bounded, request.Effort = true, true, true, search.Deep
+		before := book.Fit(request)
+		request.Prompt = true
+		now := book.Fit(request)
+		m.checkFair(t, book, now)
+		if now.Steps > before.Steps/3 || before.Lost.Plus(book.Value().Capped()/100).Less(now.Lost) || len(now.Spenders) > 0 || now.Unsearched {
+			t.Errorf("version 4 loses %v in %d steps, and version 3 loses %v in %d", now.Lost, now.Steps, before.Lost, before.Steps)
+		}
 	}
 }

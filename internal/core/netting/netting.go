@@ -155,6 +155,10 @@ func (b Book) Fit(request Request) (fit Fit) {
 	switch {
 	case request.WithoutSearch && request.Rule == ByObligation:
 		fit.Unsearched = true
+	case b.small != nil && b.small.knotted(request):
+		limits := b.tally.limits
+		limits.Small = leastKnot
+		fit = b.enlarged(limits).fit(request)
 	case b.small != nil:
 		fit = b.small.fit(request)
 	case request.FromDraft && request.Rule == ByObligation:
