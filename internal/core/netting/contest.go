@@ -109,7 +109,7 @@ func (f *fitting) priceable() bool {
 
 // crowded reports whether so many opened obligations send the book whole to the search.
 func (f *fitting) crowded(opened int) bool {
-	return f.length <= f.limits.Crowded && (!f.awaited() || f.length <= promptContested) && 4*opened >= f.size
+	return f.length <= f.limits.Crowded && 4*opened >= f.size
 }
 
 // overrun reports whether those that have been opened so far do.

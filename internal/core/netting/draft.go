@@ -72,12 +72,14 @@ func (t *Tally) Mend(struck []uint32, request Request, members int) {
 type replacement struct{ draft *draft }
 
 // AbandonDraft takes back the last call of Draft, if that made a whole draft in version 4. The tally is then the same however far the call had come.
-func (t *Tally) AbandonDraft() {
-	if t.replaced != nil {
-		t.draft = t.replaced.draft
-		t.repaired = nil
-		t.replaced = nil
+func (t *Tally) AbandonDraft() (abandoned bool) {
+	if t.replaced == nil {
+		return false
 	}
+	t.draft = t.replaced.draft
+	t.repaired = nil
+	t.replaced = nil
+	return true
 }
 
 func (t *Tally) redraft(struck []uint32, request Request, members int, described bool) Fit {

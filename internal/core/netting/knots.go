@@ -18,6 +18,8 @@ const (
 	leastKnot = 16
 	// A small book is fitted as a large one if knots have leastKnotted of its obligations, and a part in knottedPart.
 	leastKnotted, knottedPart = 1 << 11, 8
+	// Only knots with leastSellers count for that, or two members could choose how everybody's book is fitted.
+	leastSellers = 8
 	// A repair unties knots of at most knotRows deliveries, and knotFactor more for each obligation that is new to it. No fit unties over mostKnotRows.
 	knotRows     = 1 << 20
 	knotFactor   = 4
@@ -165,12 +167,14 @@ func (b *smallBook) knotted(request Request) bool {
 			continue
 		}
 		var g unwind.Gauge
+		sellers := 0
 		for a := range accounts {
 			if a.Outflow > 0 {
+				sellers++
 				g.Add(min(a.Outflow, request.Funds.Of(a.Account)), a.Outflow, a.Net)
 			}
 		}
-		if g.Lacks() && g.IsKnot(false) {
+		if sellers >= leastSellers && g.Lacks() && g.IsKnot(false) {
 			count += deliveries
 		}
 	}

@@ -3,7 +3,7 @@
 // A [Tally] takes the obligations as they arrive, oldest first, and keeps each account's sums. After the cut-off
 // a small book goes whole to package search. A large book is fitted in four stages:
 //
-//  1. Peel (peel.go). Each short account opens its newest debits until it is whole, and so does each
+//  1. Peel (peel.go). From version 4, rings and chains through empty accounts are untied first (knots.go). Each short account opens its newest debits until it is whole, and so does each
 //     account that this makes short. The obligations that stay closed can settle on their own.
 //  2. Search (contest.go). Package search chooses among the obligations that were opened. If there are too many,
 //     it is spared those between the busiest members, and if there are still too many, it gets only the most valuable.

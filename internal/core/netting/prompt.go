@@ -22,7 +22,7 @@ func (r *Request) heedStop() {
 const (
 	// promptSearchSteps is when the search stops improving its choice, and promptContested the most obligations that it is given.
 	promptSearchSteps = 1 << 26
-	promptContested   = 1 << 21
+	promptContested   = 1 << 22
 	// The exchanges by age and for urgent obligations have a part in promptDivisor of their steps.
 	promptDivisor = 4
 	// promptOwnSteps is what all accounts together have of their own for the exchanges by age.

@@ -31,7 +31,11 @@ func version3(book netting.Book, request netting.Request) netting.Fit {
 	return book.Fit(netting.Request{Funds: request.Funds, Pressing: request.Pressing, Priced: true, Bounded: true, Fairer: true, FromDraft: true})
 }
 
-var clearers = map[string]Clearer{"v1": version1, "v2": version2, "v3": version3, "drafts": version3, "greedy": Greedy}
+func version4(book netting.Book, request netting.Request) netting.Fit {
+	return book.Fit(netting.Request{Funds: request.Funds, Pressing: request.Pressing, Priced: true, Fairer: true, Bounded: true, Prompt: true, FromDraft: true})
+}
+
+var clearers = map[string]Clearer{"v1": version1, "v2": version2, "v3": version3, "v4": version4, "drafts": version4, "greedy": Greedy}
 
 type size struct {
 	name                              string

@@ -66,29 +66,44 @@ const (
 	mostMembers = 6100
 	// balanceCheck is how long before the cut-off an authority usually asks for that.
 	balanceCheck = 150 * time.Millisecond
+	// glance is how often it looks at its timetable.
+	glance = 10 * time.Millisecond
 )
 
-// draft gives a tally all the obligations, and has drafts made when an authority would.
+// draft gives a tally all the obligations, and has drafts and mends made when an authority would.
 // It returns how long those took, and how long after the cut-off the last would have ended.
 func (s Stream) draft(tally *netting.Tally, funds netting.Funds, times *timetable.Timetable) (total, overrun time.Duration) {
-	added, left := 0, cycleLength
-	for made := 0; times != nil && made < protocol.MaxDrafts; made++ {
-		opens, closes := times.Window(made, 0, cycleLength, balanceCheck)
-		if min(left, opens) <= closes {
-			break
+	request := netting.Request{Funds: funds, Priced: true, Fairer: true, Bounded: true, Prompt: true}
+	added, made, left := 0, 0, cycleLength
+	for ; times != nil && left > 0; left -= glance {
+		unfitted := s.before(left) - added
+		opens, closes := times.Window(made, unfitted, cycleLength, balanceCheck)
+		drafts := made < protocol.MaxDrafts && left <= opens && left > closes
+		if !drafts && (made == 0 || !times.MendDue(unfitted, left, balanceCheck)) {
+			continue
 		}
-		left = min(left, opens)
-		s.addTo(tally, added, s.before(left))
-		added = s.before(left)
+		s.addTo(tally, added, added+unfitted)
+		added += unfitted
 		began := time.Now()
-		tally.Draft(nil, netting.Request{Funds: funds, Priced: true, Fairer: true}, mostMembers)
-		took := time.Since(began)
-		times.Note(made, left, took)
-		total += took
-		left -= took
+		if drafts {
+			tally.Draft(nil, request, mostMembers)
+			times.Note(made, left, time.Since(began))
+			made++
+		} else {
+			tally.Mend(nil, request, mostMembers)
+			times.NoteMend(left)
+		}
+		total += time.Since(began)
+		left -= time.Since(began)
+		if left < 0 {
+			overrun = -left
+		}
+	}
+	if overrun > 0 && tally.AbandonDraft() {
+		overrun = 0
 	}
 	s.addTo(tally, added, s.Rows)
-	return total, max(0, -left)
+	return total, overrun
 }
 
 // carry counts what a cycle has left out, and returns that which has tries left, with how many each has had.
