@@ -91,7 +91,7 @@ func (s Stream) draft(tally *netting.Tally, funds netting.Funds, times *timetabl
 			made++
 		} else {
 			tally.Mend(nil, request, mostMembers)
-			times.NoteMend(left)
+			times.NoteMend(left, time.Since(began))
 		}
 		total += time.Since(began)
 		left -= time.Since(began)

@@ -143,7 +143,7 @@ func (d *drafter) serve(ctx context.Context, g *gathering) {
 		d.mu.Lock()
 		if draft.Mend {
 			d.node.Log.Debug("mended a draft", "cycle", g.cycle, "mark", earlier+1, "before_cutoff", left, "took", took)
-			d.times.NoteMend(left)
+			d.times.NoteMend(left, took)
 		} else {
 			d.node.Log.Info("fitted a draft", "cycle", g.cycle, "draft", earlier+1, "legs", len(draft.Legs), "before_cutoff", left, "took", took)
 			d.times.Note(earlier, left, took)

@@ -26,13 +26,15 @@ type Timetable struct {
 	// left is how long before its cut-off the last draft began, and expected is how long the next repair should take.
 	left, expected time.Duration
 	// marked is how long before its cut-off the last draft or mend began.
-	marked time.Duration
+	// mended is how long that took, if it was a mend.
+	marked, mended time.Duration
 }
 
 // Note takes the timing of a draft that began with so much time left, and came after so many others of its cycle.
 func (t *Timetable) Note(earlier int, left, took time.Duration) {
 	t.left = left
 	t.marked = left
+	t.mended = 0
 	t.expected = took
 	if earlier == 0 {
 		t.firsts = append(t.firsts[max(0, len(t.firsts)+1-remembered):], took)
@@ -40,13 +42,17 @@ func (t *Timetable) Note(earlier int, left, took time.Duration) {
 	}
 }
 
-// NoteMend takes the time that was left when a mend began.
-func (t *Timetable) NoteMend(left time.Duration) { t.marked = left }
+// NoteMend takes the time that was left when a mend began, and how long it took.
+func (t *Timetable) NoteMend(left, took time.Duration) {
+	t.marked = left
+	t.mended = took
+}
 
 // MendDue reports whether to call for a mend, with so many obligations since the last mark and so much time left.
 // Mends come ever closer together, so a rush of any size leaves little for the cut-off, and a steady market pays for only a dozen.
+// None is called for that would end after the cut-off if it took as long as the last, since each unties an auction's knots afresh.
 func (t *Timetable) MendDue(unfitted int, left, balanceCheck time.Duration) bool {
-	return unfitted >= leastMended && left <= t.marked-t.marked/mendPart && left > balanceCheck/2
+	return unfitted >= leastMended && left <= t.marked-t.marked/mendPart && left > balanceCheck/2+t.mended
 }
 
 // Window returns how long before the cut-off it becomes time to call for a draft, and how long before it is too late.

@@ -58,11 +58,19 @@ func TestMendsLeaveLittleOfARushForTheCutoff(t *testing.T) {
 			unfitted += 1000
 		}
 		if busy -= time.Millisecond; busy < 0 && table.MendDue(unfitted, left, lead) {
-			table.NoteMend(left)
+			table.NoteMend(left, time.Duration(unfitted)*perRow)
 			mends, unfitted, busy = mends+1, 0, time.Duration(unfitted)*perRow
 		}
 	}
-	if mends > 20 || unfitted > 130_000 {
+	if mends > 20 || unfitted > 160_000 {
 		t.Errorf("%d mends leave %d obligations", mends, unfitted)
+	}
+}
+
+func TestNoMendIsCalledForThatWouldEndAfterTheCutoff(t *testing.T) {
+	var table Timetable
+	table.NoteMend(time.Second, 400*time.Millisecond)
+	if !table.MendDue(1e5, 600*time.Millisecond, 150*time.Millisecond) || table.MendDue(1e5, 450*time.Millisecond, 150*time.Millisecond) {
+		t.Error("a mend of 400 ms should begin 600 ms before the cut-off, and not 450")
 	}
 }
