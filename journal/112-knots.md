@@ -1,0 +1,63 @@
+# 112. Knots
+
+## The problem
+
+A million trades with a closing auction netted for 9 to 30 s after the cut. A third of the rows come in the last second, so no draft can help.
+A profile of the shape `crossing` had 85% of the time in the priced search's drain, on one core.
+
+The cause is that **nobody in the auction holds the bonds.** One missing link leaves an account short, it opens its newest deliveries, those break other rings, and the peel opens every row.
+The book then goes whole to the search. With no holdings, every account must end at exactly zero, which for each is a subset sum. The drain walks at random until it hits that.
+
+The cure came from one comparison. In each bond we kept only the rings of one quantity that a depth-first walk finds. That lost 14 to 28% of a large bond's value, and the search's 6 s had lost 15 to 27%.
+
+## The design
+
+A *knot* is a security in which tight accounts pass on most of the volume ([gauge.go](../internal/core/netting/unwind/gauge.go)). Before the peel, each knot is untied on a core of its own, in linear time:
+
+1. Each quantity is divided into shortest paths and rings. Leaving out all the paths always fits.
+2. The trails are cut into stretches at dealers, and at accounts with something to spare.
+3. The dealers' lacks flow to the nearest spare holdings. Then each dealer evens out with the busier ones, by a small subset sum. What remains is relayed along one quantity.
+
+If the third step fails, the first step's choice stands. The result goes through the same levels, peel and exchanges as any other, so no promise rests on it.
+The peel mends cash with other purchases first, since one tied purchase would unravel its bond again.
+
+## What each change gained
+
+These are percentages of the first cycle's value that were late, at a million rows with two drafts, and are exact. Seeds 1, 6 and 26 are of the shape `contested`. We tuned on these.
+
+| | `crossing` | seed 1 | seed 6 | seed 26 | `issue`, 500,000 |
+| --- | --- | --- | --- | --- | --- |
+| version 3 | 8.95 | 8.21 | 7.39 | 5.67 | 2.83 |
+| paths and rings alone | 8.52 | **13.25** | **10.59** | **7.71** | **3.39** |
+| dealers even out | 6.03 | 7.05 | 6.91 | 6.10 | 3.39 |
+| lacks flow first | 6.01 | 7.06 | 4.92 | 6.06 | 2.81 |
+| outsized deliveries stay apart only where they are unbalanced | 5.96 | 6.83 | 4.88 | 5.99 | 2.81 |
+| the peel widens where it overshoots | not run | not run | not run | 5.97 | not run |
+
+The first step gave all the speed. `crossing` took 6.7 s after the cut on four cores, and now takes 0.13 to 0.16 s, with 0.4 s of processor time. Steps fell from 77 million to 3.
+
+The last row is no part of a knot. We first blamed the knots for 0.18 points that seed 3 lost in a whole fit, and tried two cures for that in vain. The loss was in ordinary bonds:
+an account that a knock-on made short opened debits only until it was whole, so one large delivery could be the search's only choice. Version 3 had hidden that by opening the whole book. Widening there won back 0.13.
+
+A small book with many knots is now fitted as a large one. At 40,000, `crossing` took 0.9 s of processor time and now 0.06, for 0.4 points more that are late. At 250,000 it took 7.2 s and now 0.23, with 1.9 points fewer.
+
+## What failed
+
+Each is in the history.
+
+| try | result |
+| --- | --- |
+| chains of exchanges among the stretches | 0.02 points, in a third more steps |
+| exchanges for the largest first, in the quick search | under 0.02 points |
+| relays before the dealers even out, by any route or only by short ones | no gain, or a loss |
+| lacks that flow back along what is out | no gain |
+| small lacks that flow only along small stretches | no gain |
+| evening out with the busiest dealers first | no gain |
+
+## What is left
+
+- **Rings of small lots with no large dealer settle less than in version 3.** With 20,000 rows in 40 sizes, version 4 lost 0.7 points more where a few members were busy, and 2.7 more where the market was flatter. The search took 3 and 70 times the steps.
+  The gap is in evening out, which pays for the last few units with whole deliveries. Four auctions of 170,000 among equal members, in wider lots, were within 0.01 points or better.
+- **Resellers with no other purchases, who each lack a few cents, are as slow as before.** Leaving out a chain changes every margin along it, and only tied purchases can then mend the cash.
+  `syndicate` with 6,000 members took 7 s in both versions, and at 40,000 rows 1.7 s.
+- A knot is untied afresh at each repair, so a repair leaves knots of over about a million deliveries to the peel. A whole fit takes 16 million.
