@@ -8,7 +8,7 @@ A profile of the shape `crossing` had 85% of the time in the priced search's dra
 The cause is that **nobody in the auction holds the bonds.** One missing link leaves an account short, it opens its newest deliveries, those break other rings, and the peel opens every row.
 The book then goes whole to the search. With no holdings, every account must end at exactly zero, which for each is a subset sum. The drain walks at random until it hits that.
 
-The cure came from one comparison. In each bond we kept only the rings of one quantity that a depth-first walk finds. That lost 14 to 28% of a large bond's value, and the search's 6 s had lost 15 to 27%.
+The cure came from one comparison. In each bond we kept only the rings of one quantity that a depth-first walk finds. That lost 12 to 28% of a large bond's value, and the search's 6 s had lost 11 to 27%.
 
 ## The design
 

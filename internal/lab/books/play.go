@@ -74,7 +74,8 @@ const (
 // It returns how long those took, and how long after the cut-off the last would have ended.
 func (s Stream) draft(tally *netting.Tally, funds netting.Funds, times *timetable.Timetable) (total, overrun time.Duration) {
 	request := netting.Request{Funds: funds, Priced: true, Fairer: true, Bounded: true, Prompt: true}
-	added, made, left := 0, 0, cycleLength
+	var added, made int
+	left := cycleLength
 	for ; times != nil && left > 0; left -= glance {
 		unfitted := s.before(left) - added
 		opens, closes := times.Window(made, unfitted, cycleLength, balanceCheck)
