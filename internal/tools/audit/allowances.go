@@ -97,15 +97,13 @@ func partsOf(net *protocol.Network, t trade) [2]partyAmount {
 
 // take counts a venue's trade, which is new if this cycle has judged it. One that is struck may or may not have been within its mandates.
 func (b *allowanceBook) take(net *protocol.Network, d *due, status outcome.Status, isNew, struck bool) {
-	if missing := len(net.Members) - len(b.sums[d.venue]); missing > 0 {
-		b.sums[d.venue] = append(b.sums[d.venue], make([]partySums, missing)...)
-	}
 	if status.Reason == protocol.OverMandate {
+		b.sumsOf(net, datedParty{member: d.buyer, venue: d.venue}) // The rejection is held against them.
 		b.rejected = append(b.rejected, *d)
 		return
 	}
 	for _, part := range partsOf(net, d.trade) {
-		s := &b.sums[d.venue][part.member]
+		s := b.sumsOf(net, datedParty{member: part.member, venue: d.venue})
 		s.mayBeOpen = plus(s.mayBeOpen, part.Limits)
 		if isNew {
 			s.mayBeAccepted = plus(s.mayBeAccepted, part.Limits)
@@ -234,4 +232,11 @@ func (b *allowanceBook) covers(o *outageBook, d *due, termsOf func(datedParty) t
 		}
 	}
 	return true
+}
+
+func (b *allowanceBook) sumsOf(net *protocol.Network, party datedParty) *partySums {
+	if missing := len(net.Members) - len(b.sums[party.venue]); missing > 0 {
+		b.sums[party.venue] = append(b.sums[party.venue], make([]partySums, missing)...)
+	}
+	return &b.sums[party.venue][party.member]
 }

@@ -74,7 +74,7 @@ func eventful(t *testing.T) *story.World {
 }
 
 // file returns an audit log as far as it has come, with a head signed by these signers or else by a quorum.
-func file(t *testing.T, w *story.World, name auditlog.Name, signers ...int) []byte {
+func file(t testing.TB, w *story.World, name auditlog.Name, signers ...int) []byte {
 	head := w.AuditLogs[name].Head()
 	signedHead := w.AttestIn(0, head.SignedHead(w.Net, name.Group), signers...) // The last authority's key is then a retired one.
 	signedHead.Epoch = w.Net.Epoch()
@@ -85,7 +85,7 @@ func file(t *testing.T, w *story.World, name auditlog.Name, signers ...int) []by
 
 // An export is a world's audit logs in a folder.
 type export struct {
-	t       *testing.T
+	t       testing.TB
 	dir     string
 	network *protocol.Network
 	// undivided leaves out the divided audit, for a test that runs thousands.
@@ -94,7 +94,7 @@ type export struct {
 	world *story.World
 }
 
-func exportOf(t *testing.T, w *story.World) export {
+func exportOf(t testing.TB, w *story.World) export {
 	network, err := protocol.NewNetwork(w.Net.Genesis) // It has yet to learn any roster.
 	must(t, err)
 	e := export{t: t, dir: t.TempDir(), network: network, world: w}

@@ -37,6 +37,7 @@ type councilAudit struct {
 	// holders is the same for the obligations that were modified, and says who holds each after that.
 	holders    map[uint64]map[intake.Ref]protocol.Party
 	carried    []due
+	parked     parking
 	limits     *limitBook
 	dates      dateBook
 	tries      tryBook
@@ -379,7 +380,6 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 // must have one outcome, and those must be just what the committed proposal implies.
 func (c *councilAudit) addUp(a *attempt) error {
 	sums := newLegTally(min(cap(c.audit.cores), 8), a.proposal.Legs)
-	carried := c.carried[:0] // Each is read before its place is written.
 	pages := []protocol.ExceptionPage{{}}
 	exceptions, cancelled := make([]outcome.Outcomes, len(c.audit.shards)), c.cancelled[c.cycle]
 	for shard := range exceptions {
@@ -388,6 +388,8 @@ func (c *councilAudit) addUp(a *attempt) error {
 	holders := c.holders[c.cycle]
 	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
 	c.dates.begin(c.Network(), c.cycle)
+	c.wake(exceptions)
+	carried := c.carried[:0] // Each is read before its place is written.
 	c.dates.dealTurns(c.carried)
 	c.limits.begin(c.cycle)
 	told, judgedIn := c.Cycle(c.cycle), c.cycle
@@ -477,7 +479,8 @@ func (c *councilAudit) addUp(a *attempt) error {
 	if err := c.eachSaved(outcome); err != nil {
 		return err
 	}
-	c.carried = carried
+	c.countParked()
+	c.carried = c.park(carried)
 	if err := cmp.Or(c.dates.close(), c.tries.close()); err != nil {
 		return err
 	}
