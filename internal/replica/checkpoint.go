@@ -107,9 +107,6 @@ type checkpoints struct {
 	// recentSoon is the same for the other days.
 	recentSoon                   chan struct{}
 	recentRounds, archivedRounds rounds
-	// daysGivenUp counts the archived days that were still missing when the scrub last had tried for all.
-	daysGivenUp atomic.Uint32
-	unfetched   *unfetched
 	// Each of these is used only by its own scrub.
 	recentWants, archivedWants wantList
 	saving                     sync.WaitGroup
@@ -141,7 +138,6 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 		return nil, err
 	}
 	c.inventory.recallLoss(c.lossPath())
-	c.unfetched = recallUnfetched(filepath.Join(filepath.Dir(c.dir), unfetchedFile))
 	discarded, err := c.findOffers()
 	if err != nil {
 		return nil, err
@@ -365,9 +361,6 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil || !c.stillAgreed(roster, holders) {
 		return next, errNoCheckpoint // What has been fetched counts towards the later one.
 	} else if err != nil {
-		return next, err
-	}
-	if err := c.unfetched.note(c.loaded(), next.contents); err != nil {
 		return next, err
 	}
 	return next, c.write(next)

@@ -42,9 +42,6 @@ func (c *checkpoints) keepIfClosing(next checkpoint) {
 func (f *Follower[M, Out]) Adopt(ctx context.Context, state daily.State) error {
 	saved, err := wire.Parse(state.Checkpoint, readCheckpoint)
 	if err == nil {
-		err = f.unfetched.note(f.loaded(), saved.contents)
-	}
-	if err == nil {
 		err = f.write(saved)
 	}
 	if err != nil {

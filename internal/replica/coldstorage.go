@@ -49,7 +49,6 @@ type coldStorage struct {
 	// departures counts the times that an open folder has lost the path.
 	departures atomic.Uint64
 	moveFails  atomic.Bool
-	sawMark    atomic.Bool // at the last look
 
 	readers chan struct{}
 	mu      sync.Mutex
@@ -80,7 +79,6 @@ func newColdStorage(dir string) *coldStorage {
 func (v *coldStorage) look() error {
 	v.changing.Lock()
 	defer v.changing.Unlock()
-	v.sawMark.Store(v.marked())
 	if err := v.dropIfGone(); err != nil {
 		return err
 	}
@@ -182,11 +180,6 @@ func (v *coldStorage) putIfMarked(blobs ...[]byte) error {
 func (v *coldStorage) marked() bool {
 	_, err := vfs.Stat(filepath.Join(v.dir, archiveMark))
 	return err == nil
-}
-
-// mounted reports whether the storage was there at the last look. It never waits for the folder.
-func (v *coldStorage) mounted() bool {
-	return !v.chosen || v.sawMark.Load() && v.folder.Load() != nil
 }
 
 // write needs v.changing.

@@ -281,9 +281,6 @@ func (h *Health) Readiness() error {
 	if err := h.lag.behind(h.standing(), now); err != nil {
 		return err
 	}
-	if days := h.followers.daysToFetch(); days > 0 {
-		return fmt.Errorf("it has yet to fetch and store %d days of archived history", days)
-	}
 	if h.mirror != nil {
 		return h.mirror.Readiness()
 	}

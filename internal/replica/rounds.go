@@ -45,13 +45,7 @@ func (c *checkpoints) scrubRecentRound(ctx context.Context) (err error) {
 
 func (c *checkpoints) scrubArchivedRound(ctx context.Context) (err error) {
 	c.archivedRounds.run(func() bool {
-		switch err = c.scrubArchivedDays(ctx); {
-		case err == nil:
-		case c.unfetched.any():
-			c.daysGivenUp.Store(0)
-		default:
-			c.daysGivenUp.Store(c.MissingDays())
-		}
+		err = c.scrubArchivedDays(ctx)
 		return err == nil && len(c.archivedWants.hashes) == 0 && len(c.scrubSoon) == 0
 	})
 	return err

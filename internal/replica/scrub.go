@@ -61,7 +61,7 @@ func (c *checkpoints) scrubRecentDays(ctx context.Context) error {
 	return finish()
 }
 
-// scrubArchived does the same for the archive folder. That is also how a rebuilt node, which signs
+// scrubArchived does the same for the archive folder. That is also how a rebuilt node, which is ready
 // long before, gets it back.
 func (c *checkpoints) scrubArchived(ctx context.Context) error {
 	_ = c.fetcher.coldStorage.look() // The folder's watcher reports any failure.
@@ -95,7 +95,7 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 	days := slices.Concat(missing, whole[first:], whole[:first])
 	wants := &c.archivedWants
 	wants.hashes = nil
-	for i, day := range days {
+	for _, day := range days {
 		if wants.turnedUp(ctx, c.fetcher) {
 			c.scrubArchivedSoon()
 		}
@@ -111,16 +111,6 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 		if here && !confirm() {
 			c.scrubArchivedSoon()
 			return nil
-		}
-		if i >= len(missing)-1 {
-			c.daysGivenUp.Store(c.MissingDays())
-		} else if here {
-			c.daysGivenUp.Store(0)
-		}
-		if c.unfetched.any() && c.MissingDays() == 0 {
-			if err := c.unfetched.stored(contents); err != nil {
-				return err
-			}
 		}
 	}
 	if len(days) > 0 && len(wants.hashes) == 0 {

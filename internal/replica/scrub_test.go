@@ -45,7 +45,7 @@ func TestArchivedHistoryIsFetchedSoonAfterAStateSync(t *testing.T) {
 		n := &Self{Options: Options{Links: links, Log: slog.New(slog.DiscardHandler)}}
 		fetcher := &Fetcher{Self: n, Blobs: blobs, lasting: blobs, siblings: Alone{}, coldStorage: newColdStorage(filepath.Join(t.TempDir(), "archive"))}
 		n.ready.Store(true)
-		c := &checkpoints{self: n, fetcher: fetcher, scrubSoon: make(chan struct{}, 1), unfetched: new(unfetched)}
+		c := &checkpoints{self: n, fetcher: fetcher, scrubSoon: make(chan struct{}, 1)}
 		go c.scrubArchived(t.Context())
 		time.Sleep(time.Hour)
 

@@ -1,6 +1,6 @@
 # ready-without-history: a rebuilt node was ready before it had its archived history
 
-**This bug is open in part.**
+**This is now a limit of the design.** The fix below made a rebuild take hours for each year of age, and [was taken back](../126-recovery-and-old-days.md). `may-destroy`, `status` and an alert guard the archive instead.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ Days that no peer gives do not keep it unready. A peer that is down cannot be to
 
 ## Tests
 
-replica: `TestANodeIsNotReadyWithoutItsArchivedHistory`, `TestANodeThatCannotStoreWhatItsPeersGiveIsNotReady`, `TestANodeWhoseArchiveIsOnlyAwayIsReady`. `TestANodeThatCannotFetchItsArchivedHistoryIsNotReady` is expected to fail.
+replica: `TestARebuiltNodeIsReadyWhileItFetchesClosedDays`, `TestANodeSaysThatItLacksDaysUntilItHasStoredThem`.

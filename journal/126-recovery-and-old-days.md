@@ -1,0 +1,1 @@
+# 126. Recovery from a closing state, and old days
