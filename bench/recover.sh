@@ -3,6 +3,9 @@
 #
 #   bench/recover.sh [CYCLES [OBLIGATIONS [CYCLE-MS]]]      by default 288 cycles of 40,000, played at one a second
 #
+# The network is a day old, so everything since the genesis is run again: as much as the most that follows a closing state.
+# BenchmarkAge in test/faults shows what the network's age adds to that.
+#
 # Each time runs from the first export to the first cycle that is cut and settled afterwards. Cycles last 5 s by then, so
 # add one real cycle for a ledger's motion. A quorum of new nodes is restored side by side on this one host.
 set -euo pipefail
@@ -27,6 +30,11 @@ enact() {
 	motion=$(korvane motion propose "${patient[@]}" --authority 0 "$@" | awk '/^Motion/ { print $2 }')
 	for authority in 1 2 3 4; do korvane motion approve "${patient[@]}" --authority $authority "$motion"; done
 	korvane motion show "${patient[@]}" --authority 0 --wait "$motion"
+}
+export_ledgers() {
+	for ledger in titlenet reserve; do
+		[[ $ledger == "$lost" ]] || korvane export --daily "${patient[@]}" --history "$lost" --as $ledger --key cluster/issuers/$ledger.key
+	done
 }
 decree() {
 	for authority in 0 1 2 3 4; do korvane recover sign "${patient[@]}" --history "$lost" --authority $authority --key cluster/operators/authority-$authority.key "$1"; done
@@ -53,16 +61,18 @@ recover() {
 	sleep 12
 	laps='' since=$SECONDS began=$SECONDS
 
+	korvane export --history "$lost" --disk "${config[$lost-$(($(size "$lost") - 1))]}"
 	if [[ $lost == authority ]]; then
+		export_ledgers
+		lap export
 		korvane recover dismiss "${patient[@]}" dismissal.json
 		decree dismissal.json
+		lap dismiss
 	else
-		korvane export "${patient[@]}" --history "$lost" --as authority/0 --key cluster/operators/authority-0.key
+		enact shut-out "$lost"
+		korvane export --daily "${patient[@]}" --history "$lost" --as authority/0 --key cluster/operators/authority-0.key
 	fi
-	for ledger in titlenet reserve; do
-		[[ $ledger == "$lost" ]] || korvane export "${patient[@]}" --history "$lost" --as $ledger --key cluster/issuers/$ledger.key
-	done
-	korvane export --history "$lost" --disk "${config[$lost-$(($(size "$lost") - 1))]}"
+	export_ledgers
 	lap export
 	korvane recover plan "${patient[@]}" --history "$lost" "$lost.json" new/"$lost"-*/public.json
 	lap plan

@@ -280,6 +280,8 @@ type Info struct {
 	LogEpoch uint32
 	// MissingArchiveDays counts the days of archived history that it is not known to have in full.
 	MissingArchiveDays uint32
+	// ArchiveDays is for how many days it keeps archived history. Zero means for good.
+	ArchiveDays uint32
 	// StoredCycle is the last cycle up to whose cut an authority has every ordered batch on its disks.
 	StoredCycle uint64
 	Intake      IntakeBacklog
@@ -351,7 +353,7 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 		Now: time.UnixMilli(m.NowMs), ClockJump: time.Duration(m.ClockJumpMs) * time.Millisecond, Opened: time.UnixMilli(m.OpenedMs),
 		Signing: m.Signing, Ready: m.Ready, Behind: m.Behind, LogEpoch: m.LogEpoch,
 		LackedHeight: m.LackedHeight, Forked: m.Forked,
-		MissingArchiveDays: m.MissingArchiveDays, StoredCycle: m.StoredCycle, Intake: toIntakeBacklog(m.Intake),
+		MissingArchiveDays: m.MissingArchiveDays, ArchiveDays: m.ArchiveDays, StoredCycle: m.StoredCycle, Intake: toIntakeBacklog(m.Intake),
 		ProtocolVersion: versionIn(m.ProtocolVersion), LatestVersion: versionIn(m.LatestVersion), ReadyVersion: versionIn(m.ReadyVersion),
 		Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
 		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle, Due: time.UnixMilli(m.DueMs), Halted: m.Halted,

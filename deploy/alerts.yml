@@ -94,6 +94,26 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
           action: A node that cannot write stops. Give it more room, and delete nothing from its data folder.
 
+      - alert: KorvaneDiskFilling
+        expr: >-
+          predict_linear(korvane_disk_free_bytes[2d], 7 * 86400) < 0 and korvane_disk_free_bytes offset 1d
+          or predict_linear(korvane_archive_free_bytes[2d], 7 * 86400) < 0 and korvane_archive_free_bytes offset 1d
+        for: 1h
+        labels: {severity: warn}
+        annotations:
+          summary: "At the rate of the last two days, a disk of {{ $labels.instance }} will be full within a week."
+          action: Give its data folder or its archive_dir more room. If the archive is what grows, archive_days can bound it.
+
+      - alert: KorvaneExportStale
+        expr: time() - korvane_export_timestamp_seconds > 26 * 3600 or time() - korvane_audit_timestamp_seconds > 26 * 3600
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "The last export or audit that succeeded at {{ $labels.instance }} is {{ $value | humanizeDuration }} old."
+          action: >-
+            Run it by hand, and read its error. A recovery replays everything since the last audit, and nodes keep only four closing states.
+            The two commands write these metrics with --metrics, for node_exporter's textfile collector.
+
       - alert: KorvaneNotReady
         expr: korvane_ready == 0
         for: 10m

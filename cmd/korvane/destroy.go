@@ -105,7 +105,7 @@ func mayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 	if err != nil {
 		return status.Clearance{}, err
 	}
-	answer := status.MayDestroyDisk(ctx, c, timeout, node.ID, vouchedAfter, asked, func() protocol.Mark { return replica.LastBlock(node) })
+	answer := status.MayDestroyDisk(ctx, c, timeout, node, vouchedAfter, asked, func() protocol.Mark { return replica.LastBlock(node) })
 	gap, err := replica.GapSince(node) // The nodes have now told of any recovery.
 	if gap != nil {
 		return status.Clearance{Reasons: []string{fmt.Sprintf("This disk is from before a recovery that lost the history after %s, and may have the only copy of some. "+

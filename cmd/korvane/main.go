@@ -54,7 +54,7 @@ Every command has --json, and --help with an example.`,
 		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(), reservationsCommand())
 	addGroup(root, "Set up a real network:", keygenCommand(), genesisCommand(), joinCommand(), nodeCommand())
 	addGroup(root, "Watch and audit it:", statusCommand(), consoleCommand(), evidenceCommand(), exportCommand(), auditCommand())
-	addGroup(root, "Change it:", append(governanceCommands(), consentCommand(), recoverCommand(), mayDestroyCommand())...)
+	addGroup(root, "Change it:", append(governanceCommands(), consentCommand(), recoverCommand(), mayStopCommand(), mayDestroyCommand(), backupCommand())...)
 	addGroup(root, "Measure it:", generateCommand(), replayCommand(), checkCommand(), initCommand())
 	root.AddCommand(exitCodesTopic())
 	root.SetUsageTemplate(root.UsageTemplate() + "{{if .Runnable}}\n'korvane help exit-codes' says what each exit code means.\n{{end}}")

@@ -49,6 +49,7 @@ type coldStorage struct {
 	// departures counts the times that an open folder has lost the path.
 	departures atomic.Uint64
 	moveFails  atomic.Bool
+	free       atomic.Uint64 // as of the last look, since a scrape must not wait for the folder
 
 	readers chan struct{}
 	mu      sync.Mutex
@@ -83,6 +84,11 @@ func (v *coldStorage) look() error {
 		return err
 	}
 	folder := v.folder.Load()
+	if folder != nil && v.chosen {
+		if free, _, err := vfs.Space(v.dir); err == nil {
+			v.free.Store(free)
+		}
+	}
 	if folder != nil && folder.store.Err() == nil {
 		return nil
 	}
@@ -129,6 +135,7 @@ func (v *coldStorage) open(how func(dir string) (*blob.Store, error)) error {
 	if err != nil {
 		return err
 	}
+	store.Renews = true
 	identity, err := vfs.Stat(v.dir)
 	if err == nil && absent == nil && !vfs.SameFile(before, identity) {
 		err = errReplaced // The store may have one folder's index, and would read the other's files.

@@ -43,6 +43,11 @@ func (n *Node) export() {
 		_, size, _ := vfs.Space(n.Config.DataDir)
 		return float64(size)
 	})
+	if n.Config.ArchiveDir != "" {
+		m.Gauge("archive_free_bytes", "Room left on the file system of archive_dir, if that is set, when it was last there.", func() float64 {
+			return float64(n.Fetcher.coldStorage.free.Load())
+		})
+	}
 	for _, g := range protocol.Groups {
 		if g != n.Group && !config.Linked(n.ID, g.Node(0)) {
 			continue

@@ -166,6 +166,7 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 	n.Orderer = &Orderer{logger: self.Log, callers: newCallers(func() int { return len(n.Net().Members) + len(n.Net().Venues) + 1 })}
 	n.Followers = newFollowers(self, n.Orderer, siblings)
 	self.Go(func(ctx context.Context) error { return n.Followers.moveHistory(ctx, n.Fetcher) })
+	self.Go(func(ctx context.Context) error { return n.Followers.expireHistory(ctx, n.Fetcher) })
 	self.Go(func(ctx context.Context) error { return n.Followers.watchArchivedFiles(ctx, n.Fetcher.coldStorage) })
 	self.Go(n.Followers.scrubLog)
 	n.Attester = newAttester(self, n.Orderer, n.Evidence, role)

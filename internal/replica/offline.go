@@ -15,6 +15,7 @@ import (
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/archive"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -286,3 +287,16 @@ func (s *Self) HeldHeads(of protocol.Group) []protocol.KeptHead {
 	}
 	return s.heads.Held(of)
 }
+
+// SavedContents returns the height and the contents of the newest checkpoint of one of a node's state machines in a [Workshop], or zeros.
+func (n *Node) SavedContents(stateMachine string) (uint64, archive.Contents, error) {
+	c, err := openCheckpoints(n.Self, n.Fetcher, n.Followers, stateMachine)
+	if err != nil {
+		return 0, archive.Contents{}, err
+	}
+	saved, err := c.newest()
+	return saved.height, saved.contents, err
+}
+
+// LogHeight returns the last block in the log of a node that a [Workshop] has opened with OpenStopped.
+func (n *Node) LogHeight() uint64 { return n.history.log.Height() }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/protocol"
 )
 
 // mount gives the archive folder its mark, as its watcher finds it.
@@ -50,4 +52,33 @@ func TestARebuiltNodeIsReadyWhileItFetchesClosedDays(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyDaysBeyondTheRetentionAreDeleted(t *testing.T) {
+	for days, wantDeleted := range map[int]bool{0: false, 30: false, 5: true} {
+		p := newUnmovedPast(t, "")
+		p.contents.From = 3
+		must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
+		cold := p.fetcher.coldStorage
+		for i := range byte(3) { // The last files may still be written to.
+			cold.folder.Load().store.Divide()
+			must(0, cold.put([]byte{9, i}))
+		}
+		written := time.Now().AddDate(0, 0, -10)
+		for _, path := range must(filepath.Glob(filepath.Join(cold.dir, "segments", "*"))) {
+			must(0, os.Chtimes(path, written, written))
+		}
+		must(0, cold.put([]byte{9, 0})) // A later day keeps the same blob.
+		p.self.Config.ArchiveDays = days
+		p.contents.Today.Date = uint32(protocol.DateOf(time.Now()))
+		must(0, p.followers.expire(t.Context(), cold))
+		store := cold.folder.Load().store
+		if first, second := store.Has(sha256.Sum256(batchOfDay(1))), store.Has(sha256.Sum256([]byte{9, 0})); first == wantDeleted || !second {
+			t.Errorf("with %d days, the archive has the first day: %v, and the blob that is kept again: %v", days, first, second)
+		}
+		if _, ok := p.history.Get([]byte("lasting 1")); !ok {
+			t.Error("a lasting record is deleted")
+		}
+		must(0, store.Close())
+	}
 }

@@ -167,6 +167,9 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 	if err == nil {
 		err = lasting.check(ctx, day.Lasting...)
 	}
+	if shelf.Date < min(contents.From, uint32(c.keptFrom(contents.Today.Date))) {
+		day.Serial = nil
+	}
 	for _, volume := range day.SerialHashes() {
 		if err == nil || errors.Is(err, errNobodyGives) {
 			err = serial.checkVolume(ctx, volume)

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -195,7 +196,10 @@ func TestNothingActsTwiceAfterARebuildOrARecoveryFromAClosingState(t *testing.T)
 			}
 			a.korvane("audit --genesis %s --history history --ledger reserve --results issuer --key auditor/member.key", genesis)
 		}
-		a.exportNew(protocol.Groups[:]...)
+		a.korvane("export --daily --genesis %s --history history --metrics export.prom", genesis)
+		metrics, err := os.ReadFile(a.path("export.prom"))
+		a.must(err)
+		a.wantText(string(metrics), "# HELP", "korvane_export_timestamp_seconds{")
 		a.auditDay()
 		a.korvane("export --daily --from-closing-state --genesis %s --history late", genesis)
 		a.wantText(a.korvane("audit --genesis %s --history late", genesis), "PASSED", "NOT CHECKED")
@@ -254,5 +258,65 @@ func TestNothingActsTwiceAfterARebuildOrARecoveryFromAClosingState(t *testing.T)
 		if f := a.auditAll(); f.Settled != days+3 || f.Open != days || len(f.Recoveries) != 2 || f.Saved != saved {
 			a.failf("the whole history holds %+v, and the daily one %d trades", f, saved)
 		}
+	})
+}
+
+func TestNothingActsTwiceAfterOldDaysAreDeletedOrABackupIsRestored(t *testing.T) {
+	t.Parallel()
+	const days, keptDays = 10, 1
+	g := protocol.DefaultGenesis("deleted days")
+	g.TradeDays, g.Shards = 1, 2
+	age(t, g, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/shortlog")}, days, 1, func(a *aging) {
+		genesis := a.Local.GenesisPath()
+		a.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 100}}})
+		for a.today < days {
+			a.business()
+			if a.today == days-1 {
+				a.hurry()
+			}
+			a.endDay()
+		}
+		a.await("history to move to every archive folder", func() bool {
+			return !slices.ContainsFunc(everyone, func(id protocol.NodeID) bool { return a.logged(id, "moved history") == 0 })
+		})
+
+		// Each of these starts again on a copy that was made while it ran.
+		for _, id := range []protocol.NodeID{authorities[0], reserve[0]} {
+			copied := a.path(fmt.Sprint("backup-", int(id)))
+			a.wantText(a.korvane("backup --config %s %s", a.Local.ConfigPath(id), copied), "Wrote", "checked")
+			a.korvane("may-stop --genesis %s --wait %s", genesis, id)
+			a.kill(id)
+			a.must(errors.Join(os.RemoveAll(a.Local.DataDir(id)), os.Rename(filepath.Join(copied, "data"), a.Local.DataDir(id))))
+		}
+		a.refused("Only 2 other nodes", "may-stop --genesis %s %s", genesis, reserve[1])
+		a.wantText(a.korvane("may-stop --genesis %s --wait %s", genesis, authorities[1]), "YES", "one more fault")
+		a.start(authorities[0], reserve[0])
+		a.replay("the backups", 1)
+
+		// A file's age says which days it can have, and these were all written today.
+		a.kill(everyone...)
+		long := time.Now().Add(-days * day)
+		for _, id := range everyone {
+			for _, path := range a.files(id, "archive/segments/*") {
+				a.must(os.Chtimes(path, long, long))
+			}
+			a.Local.Configure(id, localnet.NodeOptions{ArchiveDays: keptDays})
+		}
+		a.start(everyone...)
+		a.await("every node to delete its old days, and miss none", func() bool {
+			return !slices.ContainsFunc(everyone, func(id protocol.NodeID) bool { return a.logged(id, "deleted old history") == 0 }) &&
+				!slices.ContainsFunc(a.infos(everyone), func(i client.Info) bool { return i.MissingArchiveDays > 0 || i.ArchiveDays != keptDays })
+		})
+		a.replay("the deletion", 2)
+
+		a.prune()
+		for _, round := range []nodes{{authorities[0], reserve[0]}, {authorities[1], reserve[1]}, {authorities[2]}} {
+			a.kill(round...)
+			a.each(a.Local.Wipe, round...)
+			a.start(round...)
+		}
+		a.replay("rebuilds without the old days", 3)
+		a.korvane("export --daily --from-closing-state --genesis %s --history history", genesis)
+		a.wantText(a.korvane("audit --genesis %s --history history", genesis), "PASSED")
 	})
 }

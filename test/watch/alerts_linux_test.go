@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -201,10 +202,13 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 
 	// No day is archived in this cluster's life. TestMissingArchivedHistoryFailsStatusAndRaisesItsAlert raises that alert.
 	movedThere := map[string]bool{"korvane_archive_missing_dates": true, "korvane_archive_move_failing": true}
-	if out, err := exec.Command(promtool, "test", "rules", "testdata/archive_alert.yml").CombinedOutput(); err != nil {
+	if out, err := exec.Command(promtool, "test", "rules", "testdata/archive_alert.yml", "testdata/daily_alerts.yml").CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}
 	raised["KorvaneArchiveIncomplete"] = true
+	// These take days. test/faults checks that the commands write their metrics.
+	raised["KorvaneDiskFilling"], raised["KorvaneExportStale"] = true, true
+	elsewhere := []string{"korvane_archive_free_bytes", "korvane_export_timestamp_seconds", "korvane_audit_timestamp_seconds"}
 
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(rules), -1) {
 		if !raised[match[1]] {
@@ -212,6 +216,9 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 		}
 	}
 	for _, name := range regexp.MustCompile(`korvane_\w+`).FindAllString(string(rules), -1) {
+		if slices.Contains(elsewhere, name) {
+			continue
+		}
 		if !finds(name) || !strings.HasSuffix(name, "_size_bytes") && !movedThere[name] && !finds(fmt.Sprintf("changes(%s[1h]) > 0", name)) {
 			t.Errorf("%s is not exported, or never moved", name)
 		}

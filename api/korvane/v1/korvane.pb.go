@@ -4001,6 +4001,8 @@ type GetInfoResponse struct {
 	LogEpoch uint32 `protobuf:"varint,62,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// Days of archived history that it, or one of its workers, is not known to have in full.
 	MissingArchiveDays uint32 `protobuf:"varint,63,opt,name=missing_archive_days,json=missingArchiveDays,proto3" json:"missing_archive_days,omitempty"`
+	// For how many days it keeps archived history. Zero means for good.
+	ArchiveDays uint32 `protobuf:"varint,66,opt,name=archive_days,json=archiveDays,proto3" json:"archive_days,omitempty"`
 	// The last cycle up to whose cut an authority has every ordered batch on its disks, or 0 while a shard is unserved.
 	StoredCycle uint64 `protobuf:"varint,64,opt,name=stored_cycle,json=storedCycle,proto3" json:"stored_cycle,omitempty"`
 	// At an authority, with its workers.
@@ -4226,6 +4228,13 @@ func (x *GetInfoResponse) GetLogEpoch() uint32 {
 func (x *GetInfoResponse) GetMissingArchiveDays() uint32 {
 	if x != nil {
 		return x.MissingArchiveDays
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetArchiveDays() uint32 {
+	if x != nil {
+		return x.ArchiveDays
 	}
 	return 0
 }
@@ -4852,7 +4861,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xaa\b\n" +
+	"\x0eGetInfoRequest\"\xcd\b\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -4881,6 +4890,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06behind\x18= \x01(\bR\x06behind\x12\x1b\n" +
 	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +
 	"\x14missing_archive_days\x18? \x01(\rR\x12missingArchiveDays\x12!\n" +
+	"\farchive_days\x18B \x01(\rR\varchiveDays\x12!\n" +
 	"\fstored_cycle\x18@ \x01(\x04R\vstoredCycle\x121\n" +
 	"\x06intake\x18A \x01(\v2\x19.korvane.v1.IntakeBacklogR\x06intake\x12)\n" +
 	"\x10protocol_version\x18P \x01(\rR\x0fprotocolVersion\x12%\n" +

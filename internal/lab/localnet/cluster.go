@@ -74,6 +74,8 @@ type NodeOptions struct {
 	ClockOffset time.Duration
 	// ArchiveDir is the setting archive_dir. Give a relative path, so that each of the node's processes has its own.
 	ArchiveDir string
+	// ArchiveDays is the setting archive_days.
+	ArchiveDays int
 	// MayFail says that the node is meant to end with an error. Exits lists that, but not as a crash.
 	MayFail bool
 	// StandsBy has an authority that was made with workers offer the shards in its council process too.

@@ -177,6 +177,7 @@ func (n *node) saveConfig() error {
 	f.DebugListen = n.address(debugPort)
 	f.ClockOffset = n.options.ClockOffset.String()
 	f.ArchiveDir = n.options.ArchiveDir
+	f.ArchiveDays = n.options.ArchiveDays
 	if n.worker != 0 {
 		f = f.ForWorker(n.name(), n.shards, f.PeerListen, f.APIListen)
 		f.KeyFile = filepath.Join("..", n.folder(0), keyFile)

@@ -39,6 +39,8 @@ type Node struct {
 	DataDir string
 	// ArchiveDir is where archived history goes. If it is empty, that is inside DataDir.
 	ArchiveDir string
+	// ArchiveDays is for how many days archived history is kept. Zero means for good.
+	ArchiveDays int
 	// DebugListen is empty unless profiles are to be served.
 	PeerListen, APIListen, DebugListen string
 	// MetricsListen is empty unless metrics and probes are to be served without the profiles.
@@ -58,6 +60,8 @@ type Node struct {
 	genesisPath string
 }
 
+const maxArchiveDays = 20 * 366
+
 // A File is node.toml as it is written. node.toml.tmpl explains each setting.
 type File struct {
 	Name          string            `toml:"name"`
@@ -66,6 +70,7 @@ type File struct {
 	Newcomer      bool              `toml:"newcomer"`
 	DataDir       string            `toml:"data_dir"`
 	ArchiveDir    string            `toml:"archive_dir"`
+	ArchiveDays   int               `toml:"archive_days"`
 	PeerListen    string            `toml:"peer_listen"`
 	APIListen     string            `toml:"api_listen"`
 	DebugListen   string            `toml:"debug_listen"`
@@ -151,6 +156,10 @@ func (f File) load(dir string, withKeys bool) (*Node, error) {
 		return filepath.Join(dir, path)
 	}
 	n := &Node{Folder: dir, DataDir: resolve(f.DataDir), PeerListen: f.PeerListen, APIListen: f.APIListen, DebugListen: f.DebugListen, MetricsListen: f.MetricsListen}
+	if f.ArchiveDays < 0 || f.ArchiveDays > maxArchiveDays {
+		return nil, fmt.Errorf("archive_days: write 0 to keep everything, or up to %d, not %d", maxArchiveDays, f.ArchiveDays)
+	}
+	n.ArchiveDays = f.ArchiveDays
 	if f.ArchiveDir != "" {
 		n.ArchiveDir = resolve(f.ArchiveDir)
 	}

@@ -153,7 +153,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	info := &pb.GetInfoResponse{
 		Node: n.ID.String(), GenesisHash: n.Net().ID[:], Seeds: n.Net().Seeds.Append(nil), Signing: n.Ready(),
 		Ready: readiness == nil, Behind: errors.Is(readiness, replica.ErrBehind), LogEpoch: n.Registrar.LogEpoch(), MissingArchiveDays: n.Followers.MissingDays(),
-		Height: height, Applied: applied, Proposer: proposer.String(),
+		Height: height, Applied: applied, Proposer: proposer.String(), ArchiveDays: uint32(n.Config.ArchiveDays),
 	}
 	if lack, lacks := n.Lack(); lacks {
 		info.LackedHeight = lack.Height

@@ -34,6 +34,9 @@ var ErrMissing = errors.New("blob is missing")
 
 // Store is safe for concurrent use.
 type Store struct {
+	// Renews has Put count a file as written now if it has the blob already, so that Expire keeps it. Set it before any other use.
+	Renews bool
+
 	lock     io.Closer
 	segments *segments
 	large    *largeFiles
@@ -167,8 +170,12 @@ func (s *Store) put(hashes [][32]byte, data [][]byte) error {
 			if err := s.large.put(hash, data[i]); err != nil {
 				return err
 			}
+			s.renew(s.large.path(hash))
 		} else if stored, ok := s.segments.read(hash); !ok || !bytes.Equal(stored, data[i]) {
 			fresh = append(fresh, entry{hash: hash, data: data[i]})
+		} else if s.Renews {
+			l, _ := s.segments.locate(hash)
+			s.renew(filepath.Join(s.segments.dir, l.name()))
 		}
 	}
 	if err := s.segments.append(fresh); err != nil {

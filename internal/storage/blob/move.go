@@ -91,3 +91,14 @@ func (l *largeFiles) blobs(hash [32]byte) (_ map[[32]byte][]byte, damaged bool, 
 	}
 	return map[[32]byte][]byte{hash: data}, false, err
 }
+
+// Expire deletes every file that was last written before a time, and returns how many bytes of blobs those had. It counts as a Move.
+func (s *Store) Expire(before time.Time) (deleted int, _ error) {
+	return s.Move(before, func([32]byte) bool { return false }, func(map[[32]byte][]byte) error { return nil }, func() error { return nil })
+}
+
+func (s *Store) renew(path string) {
+	if now := time.Now(); s.Renews {
+		_ = vfs.Chtimes(path, now, now) // If the file then expires early, the scrub fetches that blob again.
+	}
+}

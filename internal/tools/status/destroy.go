@@ -131,7 +131,8 @@ func (s *observations) clearKey(seat protocol.NodeID, retiredIn uint32) Clearanc
 // MayDestroyDisk says whether the rest of a seat's group can do without a disk of that seat, whose process
 // last vouched for a batch while a cycle was the last one closed. They must have read all their history since the question was first asked,
 // and have the disk's last block, which is looked for once the roster is known.
-func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64, asked time.Time, last func() protocol.Mark) Clearance {
+func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, node *config.Node, vouchedAfter uint64, asked time.Time, last func() protocol.Mark) Clearance {
+	seat := node.ID
 	// When an authority's batches expire depends on the schedule, which a motion may have changed.
 	var unconfirmed error
 	if seat.Group() == protocol.Council {
@@ -140,6 +141,7 @@ func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 		unconfirmed = c.Refresh(refreshing)
 	}
 	s := look(ctx, c, timeout, nil)
+	s.archiveDays = uint32(node.ArchiveDays)
 	answer := s.clearDisk(seat, vouchedAfter)
 	if answer.Yes {
 		block := last()
@@ -208,6 +210,8 @@ func (s *observations) clearDisk(seat protocol.NodeID, vouchedAfter uint64, unre
 			return string(s.health(id))
 		case info.MissingArchiveDays > 0:
 			return fmt.Sprintf("it lacks %d days of archived history", info.MissingArchiveDays)
+		case info.ArchiveDays != 0 && (s.archiveDays == 0 || info.ArchiveDays < s.archiveDays):
+			return fmt.Sprintf("it keeps only %d days of archived history, and this disk more", info.ArchiveDays)
 		case !info.Ready:
 			return "not ready"
 		case len(info.UnservedShards) > 0:

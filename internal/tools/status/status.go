@@ -133,6 +133,8 @@ type observations struct {
 	overviews   [protocol.Authorities]*pb.GetOverviewResponse
 	refused     [protocol.Authorities]bool
 	unreachable [protocol.Authorities][]uint32 // shards
+	// archiveDays is the setting of a node whose disk is to be given up.
+	archiveDays uint32
 }
 
 // Take asks every node at once, and waits so long for those that are silent.
