@@ -122,11 +122,11 @@ func (a *aging) rehearseRecovery() {
 func (a *aging) rebuild(id protocol.NodeID) string {
 	a.kill(id)
 	a.each(a.Local.Wipe, id)
-	began := time.Now()
+	began, before := time.Now(), a.Local.Usage(id).CPU
 	a.start(id)
 	took := time.Since(began)
 	dir := a.Local.DataDir(id)
-	return fmt.Sprintf("%.2f\t%.2f\t%.1f", took.Seconds(), a.Local.Usage(id).CPU.Seconds(), megabytesIn(filepath.Join(dir, "blobs"))+megabytesIn(filepath.Join(dir, "lasting")))
+	return fmt.Sprintf("%.2f\t%.2f\t%.1f", took.Seconds(), (a.Local.Usage(id).CPU - before).Seconds(), megabytesIn(filepath.Join(dir, "blobs"))+megabytesIn(filepath.Join(dir, "lasting")))
 }
 
 // costOf returns the processor seconds that this process and its finished children spend on some work, and the megabytes that they read.

@@ -308,6 +308,7 @@ func TestNothingActsTwiceAfterOldDaysAreDeletedOrABackupIsRestored(t *testing.T)
 				!slices.ContainsFunc(a.infos(everyone), func(i client.Info) bool { return i.MissingArchiveDays > 0 || i.ArchiveDays != keptDays })
 		})
 		a.replay("the deletion", 2)
+		a.korvane("export --daily --from-closing-state --genesis %s --history history", genesis)
 
 		a.prune()
 		for _, round := range []nodes{{authorities[0], reserve[0]}, {authorities[1], reserve[1]}, {authorities[2]}} {
@@ -316,7 +317,7 @@ func TestNothingActsTwiceAfterOldDaysAreDeletedOrABackupIsRestored(t *testing.T)
 			a.start(round...)
 		}
 		a.replay("rebuilds without the old days", 3)
-		a.korvane("export --daily --from-closing-state --genesis %s --history history", genesis)
+		a.korvane("export --daily --genesis %s --history history", genesis)
 		a.wantText(a.korvane("audit --genesis %s --history history", genesis), "PASSED")
 	})
 }
