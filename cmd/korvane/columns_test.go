@@ -162,6 +162,7 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 	changes := map[string]sheet{
 		"nothing":  {},
 		"false":    {"cancel": "false"},
+		"repo":     {"close_cash": "8100", "close_date": later.Format("20060102")},
 		"one-part": {"state": "rejected", "first_cycle": "1", "quantity": "40", "cash": "4000", "parts": "2", "trade_quantity": "80", "trade_cash": "8000"},
 	}
 	for name, cell := range (sheet{
@@ -170,6 +171,8 @@ func TestEveryCommandHonoursOrRefusesEveryColumn(t *testing.T) {
 		"settlement_date": later.Format("20060102"), "last_day": later.Format("20060102"), "accept_by": later.Format(time.RFC3339), "accept_by_ms": fmt.Sprint(later.UnixMilli()),
 		"may_hold": "false", "hold": "true", "cancel": "true", "buyer_signature": forged, "seller_signature": forged,
 		"part": "1", "parts": "2", "trade_quantity": "160", "trade_cash": "16000", "urgent": "true", "kind": "free",
+		"close_cash": "8100", "close_date": later.Format("20060102"), "close_at": later.Format(time.RFC3339),
+		"close_last_day": later.Format("20060102"), "close_ms": fmt.Sprint(later.UnixMilli()),
 	}) {
 		changes[name] = sheet{name: cell}
 	}
