@@ -18,6 +18,21 @@ Only the chosen ones were built.
 
 Four is the default number of tries, so an obligation that has used them all has had its whole time again.
 
+## Results
+
+Each fault is a pause of 1.6 s over a cut-off, with 20,000 trades a cycle, 3% short, and mandates. The 15 processes had four cores of a host that was busy with other work, and every record passed `korvane check`.
+
+| ms from the quorum's return to finality | before, with cycles of 8 s | now, likewise | now, with cycles of 6 s, data in memory and quieter cores |
+| --- | --- | --- | --- |
+| two replicas of a ledger | 7,244 | 1,427 | 574 and 109 |
+| three authorities | 10,515 | 2,239 | 617 and 610 |
+| later cycles that took a second attempt | 8 of 12 | 0 of 12 | 1 of 10, for a cause that we did not find |
+
+Calm cycles took up to a second in the first two columns, and about 130 ms in the last. Three more runs of the last kind, on cores that other tests had filled, took from 0.4 to 4 s. One of them had 30 ms between sites.
+In the simulation, where load plays no part, 18 pauses and partitions of that length were final 0.13 to 0.44 s after the return. Six under version 3 took 4.8 to 7.6 s.
+
+One more thing can still delay a cycle. While a book is over its total, a dated obligation that fails on its last day may have had its last turn, so the cycle waits as a day's last does. That took about 3 s in the same simulation.
+
 ## What it costs
 
 - **The record's rule changes.** It said that every cycle which is not late counts as a try, which is why entry 86 turned this design down. No design keeps that, the time to fund and a prompt commit together.
