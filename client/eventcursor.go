@@ -16,6 +16,8 @@ type EventCursor struct {
 	ledgers  [len(protocol.Groups)]ledgerPlace
 	// shards is empty at the beginning of a cycle.
 	shards []shardPlace
+	// recoveries counts those that the network had had. A later one may have given other rows the places that the cursor has passed.
+	recoveries int
 }
 
 type ledgerPlace struct{ cycle, step uint64 }
@@ -31,6 +33,15 @@ func (p shardPlace) message() *pb.EventCursor {
 
 // EventsFrom returns the place where a cycle's events begin.
 func EventsFrom(cycle uint64) EventCursor { return EventCursor{outcomes: Cursor{Cycle: cycle}} }
+
+// Cycle returns the earliest cycle of which some events may come after the cursor.
+func (c EventCursor) Cycle() uint64 {
+	cycle := c.outcomes.Cycle
+	if len(c.shards) > 0 {
+		cycle = min(cycle, c.ledgers[protocol.TitleNet].cycle, c.ledgers[protocol.ReserveLedger].cycle) // No shard is behind the outcomes.
+	}
+	return max(cycle, 1)
+}
 
 // filled returns the cursor with a place for every shard and ledger. It reports whether that is possible in a network.
 func (c EventCursor) filled(net *protocol.Network) (_ EventCursor, ok bool) {
@@ -49,7 +60,7 @@ func (c EventCursor) String() string {
 	if len(c.shards) == 0 {
 		return strconv.FormatUint(c.outcomes.Cycle, 10)
 	}
-	parts := []string{c.outcomes.String()}
+	parts := []string{fmt.Sprintf("%d.%s", c.recoveries, c.outcomes)}
 	for _, ledger := range protocol.Ledgers {
 		parts = append(parts, fmt.Sprintf("%d.%d", c.ledgers[ledger].cycle, c.ledgers[ledger].step))
 	}
@@ -66,6 +77,11 @@ func (c EventCursor) MarshalText() ([]byte, error) { return []byte(c.String()), 
 func (c *EventCursor) UnmarshalText(text []byte) error {
 	var got EventCursor
 	parts := strings.SplitN(string(text), "-", 1+len(protocol.Ledgers)+protocol.MaxShards)
+	if len(parts) > 1 {
+		var recoveries string
+		recoveries, parts[0], _ = strings.Cut(parts[0], ".")
+		got.recoveries, _ = strconv.Atoi(recoveries)
+	}
 	_ = got.outcomes.UnmarshalText([]byte(parts[0])) // The text is compared below, whatever cannot be read.
 	begun := len(parts) == 1 || got.outcomes.Cycle > 0
 	for i, part := range parts[1:] {

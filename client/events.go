@@ -86,6 +86,9 @@ const (
 //
 // Each page takes its part of every shard, of both ledgers and of the outcomes. So a flood in one of those hides nothing, and holds up
 // no payment. Events other than outcomes and payments are told from protocol version 4 on, which the network must have.
+//
+// A cursor from before a recovery gives [ErrLostPoint], since the last events before it may have been undone. Begin again with
+// [EventsFrom] the cursor's cycle, or the cycle of the recovery if that is earlier, and compare.
 func (h *Handle) Events(ctx context.Context, q EventQuery) (EventPage, error) {
 	if !h.client.Network().KeepsEvents() {
 		if err := h.needEvents(ctx); err != nil {
@@ -98,6 +101,11 @@ func (h *Handle) Events(ctx context.Context, q EventQuery) (EventPage, error) {
 	}
 	for until, tries := time.Now().Add(q.Wait), 0; ; tries++ {
 		page, err := h.readEvents(ctx, from, q.ExceptionsOnly)
+		page.Next.recoveries = len(h.client.Network().Recoveries())
+		if begun := tries > 0 || len(q.From.shards) > 0; err == nil && begun && page.Next.recoveries > from.recoveries {
+			return EventPage{}, ErrLostPoint
+		}
+		page.Next.recoveries = max(page.Next.recoveries, from.recoveries)
 		if err != nil || len(page.Events) > 0 || page.More || !h.awaitEvents(ctx, page.Next, until) {
 			return page, err
 		}

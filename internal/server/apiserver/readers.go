@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -18,8 +19,10 @@ const (
 	readersPart = 2
 	// leastRationedCores is what a smaller process counts as in its rations, which would otherwise be too few calls for its members.
 	leastRationedCores = 4
-	// A hush leaves hushScale of each ration, which is enough for the few who read at such a moment. A crowd is never left less than leastScale.
+	// A hush leaves hushScale of each ration, which is enough for the few who read at such a moment. A crowd may be left leastScale then.
 	hushScale, leastScale = 1.0 / 64, 1.0 / 256
+	// Outside a hush, a crowd has hushScale however late the timers are. Its handshakes have greetingScale, since writes may be waiting for them.
+	greetingScale = 1.0 / 16
 	// A class can save up its ration for rationSaved.
 	rationSaved = 250 * time.Millisecond
 	// maxDebt is the longest that a class waits for what it has spent. A turn that seemed dearer was waiting for a state machine.
@@ -159,22 +162,23 @@ func (c *Cores) waiting() (turns int) {
 	return turns
 }
 
-// scale returns the part of their rations that reads now have.
-func (p *processor) scale(now time.Time) float64 {
-	scale := 1.0
-	if p.throng.scale != 0 {
-		scale = p.throng.scale
+// scale returns the part of its ration that a class now has.
+func (c *Cores) scale(now time.Time) float64 {
+	p := c.processor
+	scale := cmp.Or(p.throng.scale, 1)
+	switch {
+	case p.hush.covers(now):
+		return min(scale, hushScale)
+	case c == &p.classes[Greeting]:
+		return max(scale, greetingScale)
 	}
-	if p.hush.covers(now) {
-		scale = min(scale, hushScale)
-	}
-	return scale
+	return max(scale, hushScale)
 }
 
 // untilRationed returns how long a class of reads must wait for what it has spent, or for the end of a hush.
 func (c *Cores) untilRationed() time.Duration {
 	now, p := time.Now(), c.processor
-	wait := c.ration.refill(now, p.scale(now))
+	wait := c.ration.refill(now, c.scale(now))
 	if p.hush.covers(now) {
 		return min(wait, p.hush.until.Sub(now))
 	}
@@ -184,7 +188,7 @@ func (c *Cores) untilRationed() time.Duration {
 // spend counts a turn's own time, and the estimate of what follows it. A full ration bounds only the latter, since a class has only so many cores.
 func (c *Cores) spend(took, estimate time.Duration) {
 	now := time.Now()
-	scale := c.processor.scale(now)
+	scale := c.scale(now)
 	c.ration.refill(now, scale)
 	c.ration.credit -= estimate
 	if scale < 1 {

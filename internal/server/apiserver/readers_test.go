@@ -101,7 +101,7 @@ func TestOneReadersFloodLeavesOthersTheirTurnInAHush(t *testing.T) {
 func TestOnAHostThatIsShortOfCoresOnlyACrowdIsSlowed(t *testing.T) {
 	for members, want := range map[int]struct{ least, most time.Duration }{
 		8:   {least: 2 * time.Second, most: 3200 * time.Millisecond},
-		600: {least: 5 * time.Millisecond, most: 30 * time.Millisecond},
+		600: {least: 30 * time.Millisecond, most: 100 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newScheduler(nil, 4)

@@ -1,7 +1,9 @@
 package shards
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -93,7 +95,7 @@ func (s *feedService) keep(ctx context.Context, k *bookkeeper) {
 	if busy || !due || at == k.kept {
 		return
 	}
-	k.unkept = 0
+	brought := k.unkept - k.lastSaved
 	for _, member := range k.largeMembers() {
 		for arrived := false; !arrived; {
 			began := time.Now()
@@ -104,12 +106,16 @@ func (s *feedService) keep(ctx context.Context, k *bookkeeper) {
 			if err != nil || idle.For(ctx, min(time.Since(began), keepEvery)) != nil {
 				return // The member's own question would meet the same, and say so.
 			}
+			if time.Since(k.looked) >= keepEvery {
+				_, busy = k.look(s.set.verdicts.settled())
+			}
+			if busy {
+				return
+			}
 		}
 	}
 	k.kept = at
-	if at.Batch < k.seen.Batch {
-		k.unkept = k.lastSaved
-	}
+	k.unkept -= brought
 }
 
 // look notes where the shard is, and reports whether it has been busy since the last look.
@@ -131,7 +137,7 @@ func (k *bookkeeper) look(settled uint64) (net *protocol.Network, busy bool) {
 	return net, busy
 }
 
-// largeMembers returns those whose books are kept.
+// largeMembers returns those whose books are kept, the largest first.
 func (k *bookkeeper) largeMembers() (members []protocol.Member) {
 	var places []int64
 	k.shard.View(func(shard *intake.Shard) { places = shard.DatedPlaces() })
@@ -145,5 +151,6 @@ func (k *bookkeeper) largeMembers() (members []protocol.Member) {
 	if all < keptFromAll {
 		return nil
 	}
+	slices.SortStableFunc(members, func(a, b protocol.Member) int { return cmp.Compare(places[b], places[a]) })
 	return members
 }

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
 )
 
 // ReadFeed implements the API.
@@ -19,7 +21,9 @@ func (g *Gateway) ReadFeed(ctx context.Context, request *gw.ReadFeedRequest) (*g
 	}
 	wait := min(time.Duration(request.WaitSeconds)*time.Second, g.timeout*2/3)
 	page, err := g.firm.Events(ctx, client.EventQuery{From: from, Wait: wait, ExceptionsOnly: request.ExceptionsOnly})
-	if err != nil {
+	if errors.Is(err, client.ErrLostPoint) {
+		return nil, refuse(protocol.LostHistory, "The network has been recovered, which may have undone the last events. Begin again from cycle %d or earlier, and compare.", from.Cycle())
+	} else if err != nil {
 		return nil, err
 	}
 	var outcomes []client.Outcome
