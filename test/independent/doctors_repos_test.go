@@ -6,9 +6,11 @@ import pb "korvane.example/korvane/api/korvane/v1"
 
 // alterCloses changes the status of each close whose open has ended in some state, wherever a repo's status has it.
 func alterCloses(j *judge, opened pb.Status_State, alter func(closing *pb.Status)) {
-	alterStatuses(j, "", func(_ *pb.Identity, s *pb.Status) {
-		if len(s.Parts) == 2 && s.Parts[1].CloseMs != 0 && s.Parts[0].Status.State == opened && isFinal(s.Parts[1].Status) {
-			alter(s.Parts[1].Status)
+	alterAll(j, func(x statusCall) {
+		for _, s := range x.r.Statuses {
+			if len(s.Parts) == 2 && s.Parts[1].CloseMs != 0 && s.Parts[0].Status.State == opened && isFinal(s.Parts[1].Status) {
+				alter(s.Parts[1].Status)
+			}
 		}
 	})
 }
