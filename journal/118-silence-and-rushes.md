@@ -16,6 +16,23 @@ The SDK gives up early only while at most two authorities look away. Beyond that
 
 The first build sent a paused site's rows from one of its authorities to the other, since the order had been fixed when the call began. The SDK now asks them all once it has found one away.
 
+These are `bench/waits.py` at 20,000 rows a second and 30 ms, with one client. That kept the four cores of all 15 processes about two thirds busy, on a host that others loaded. Each column is one run, whose record passed its check.
+
+| acknowledgement p99, ms: at the fault, while down, on return | before | first build | final |
+| --- | --- | --- | --- |
+| calm | 421 | 353 | 561 |
+| kill the proposer | | 529, 398, 392 | |
+| pause it | 1,769, 2,093, 473 | 994, 393, 568 | 1,258, 468, 430 |
+| cut it off | | 767, 707, 438 | |
+| kill a site | | 600, 503, 577 | |
+| pause a site | 2,218, 1,985, 808 | 1,519, 855, 416 | 1,243, 551, 778 |
+| cut off a site | 1,823, 794, 758 | 963, 657, 590 | 503, 1,120, 1,107 |
+| worst finality, and the calm cycles' | 690, 347 | 581, 309 | 773, 472 |
+
+Other runs failed while the host's load was 500 to 650, and say little. In one of the final build a backlog of 30 s built up from the killing of a site on, and its record passed.
+In one of the earlier build nothing settled for 93 s. Its logs were not kept, so we do not know that starvation was the cause.
+With 200 clients both builds had a calm p99 of 2 to 10 s there. We suspect the ration of handshakes, and have no figure for many clients.
+
 ## A rush
 
 On [15 hosts](109-where-the-time-goes.md) the rate rose fourteenfold, and calls waited up to 18 s while a quarter of the cores were idle. Most of that was capacity: at 8.9 µs a row, a million a second need nine cores.
@@ -43,3 +60,13 @@ The model has two stages, of 100 and 200 ms. "Onset" is the longest that a call 
 
 Stored rows count again while answers are slow, and until the queue has then been short for 3 s, so a lasting overload is handled as before. Without the condition on the queue the model swung, and lost a third of its capacity.
 On real processes one slow second then shut out a rush that had been getting in, since the window itself had hardly grown. It now grows at once to a number of rows that were answered in time.
+
+Four cores cannot take enough rows to fill a window at 30 ms, so these runs have 100 ms, four shards, and venues that go from 6,000 to 60,000 rows a second. They are one run each.
+
+| acknowledgement p50 and p99, ms | calm | the rush's first 2 s | its other 8 s |
+| --- | --- | --- | --- |
+| before | 689, 1,123 | 1,282, 1,630 | 759, 1,580 |
+| after | 721, 955 | 745, 877 | 781, 1,007 |
+
+At 80,000 a second, on a busier host, both builds fell behind: p99 was 2.6 s before, and 3.4 s with an earlier form of the change. The batcher's and the SDK's limits were not measured by themselves.
+Our first benchmark thinned the calm cycles, which left sellers short. Netting then filled the cores, and the old build looked better, because it held the venues at each cut-off as a flood. A rush that is let in has no such right of way against it.
