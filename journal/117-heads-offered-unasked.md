@@ -35,5 +35,6 @@ All 15 processes and the driver shared four cores of a host with a load of 50 to
 | acknowledgement at 30 ms | 371, 311, 267 | 240, 237, 228 |
 | lone deposit, back to back and 50 ms apart | 35, 32 | 8.6, 9.8 |
 
-The floor is three delays and a sync after the block, and a test on a fake clock holds it to that. The answers' own shares take one delay, so at 30 ms cover still costs 30 ms over 0856bba's 165.
-**A median of 175 ms is therefore out of this design's reach.** The last option would give about 180.
+On a quiet host of 32 cores, `bench/peak.sh calm-rtt` had medians of 178 to 186 ms at 058fa2d3, against 214 to 232 before. That includes other changes, and misses the target of 175.
+
+This design's floor is three delays and a sync after the block, and a test on a fake clock holds it to that. The answers' own shares take one delay, so at 30 ms cover still costs 30 ms. The last option would halve that.
