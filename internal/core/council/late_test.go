@@ -89,6 +89,25 @@ func TestAnOutageUsesUpNoTry(t *testing.T) {
 	}
 }
 
+// The proposal's tree must say so too, or the commit would stop every authority.
+func TestALateCycleRejectsWhatAnAmendmentHasLeftNoTries(t *testing.T) {
+	w := story.New(t, carry(5))
+	w.Deposit("bob", "GILT", 10)
+	unfunded := w.Trade("cyd", "bob", "GILT", 1, 10)
+	for range 3 {
+		w.Settle()
+	}
+	w.Enact(protocol.SetCarry{Cycles: 0})
+	cutMore(w, 3)
+	w.Run()
+	status := w.Status(unfunded)
+	story.Want(t, "the state", status.State, outcome.Rejected)
+	story.Want(t, "that its cycle was late", w.Council.Cycle(status.Cycle).Late, true)
+	if got, err := w.Net.VerifyOutcome(proofIn(t, w, unfunded, status.Cycle)); err != nil || got.Reason != protocol.Shortfall {
+		t.Errorf("its proof gives %+v, %v", got, err)
+	}
+}
+
 func TestVersionOneCountsLateCycles(t *testing.T) {
 	w := story.New(t, func(g *protocol.Genesis) { g.Version = protocol.FirstVersion })
 	o := w.Trade("ada", "bob", "GILT", 1, 10)

@@ -19,7 +19,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// spoilBulk gives nobody a blob, a list of items or a checkpoint as it is. It offers
+// spoilBulk gives nobody a blob, a list of items, a fragment or a checkpoint as it is. It offers
 // a checkpoint that does not exist, and keeps its batches from two honest authorities.
 func spoilBulk(l *adversary) {
 	names := map[transport.Topic]string{replica.TopicBlobs: "blob", replica.TopicItems: "items", replica.TopicChunk: "chunk", replica.TopicCheckpoint: "checkpoint", replica.TopicLog: "blocks"}
@@ -53,6 +53,11 @@ func spoilBulk(l *adversary) {
 		if m.topic == replica.TopicBatch && m.peer.Index() >= protocol.Council.Quorum() {
 			l.told("withheld-batch")
 			return nil
+		}
+		if m.topic == replica.TopicFragment {
+			l.told("spoilt-fragment")
+			m.body = slices.Clone(m.body)
+			m.body[len(m.body)/2]++
 		}
 		return []message{m}
 	})
