@@ -60,4 +60,4 @@ Each is in the history.
   The gap is in evening out, which pays for the last few units with whole deliveries. Four auctions of 170,000 among equal members, in wider lots, were within 0.01 points or better.
 - **Resellers with no other purchases, who each lack a few cents, are as slow as before.** Leaving out a chain changes every margin along it, and only tied purchases can then mend the cash.
   `syndicate` with 6,000 members took 7 s in both versions, and at 40,000 rows 1.7 s.
-- A knot is untied afresh at each repair, so a repair leaves knots of over about a million deliveries to the peel. A whole fit takes 16 million.
+- A knot is untied afresh at each repair, so a repair leaves knots of over about a million deliveries to the peel. A whole fit takes 8 million, which need about as much memory as the largest search.

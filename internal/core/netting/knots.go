@@ -23,7 +23,7 @@ const (
 	// A repair unties knots of at most knotRows deliveries, and knotFactor more for each obligation that is new to it. No fit unties over mostKnotRows.
 	knotRows     = 1 << 20
 	knotFactor   = 4
-	mostKnotRows = 1 << 24
+	mostKnotRows = 1 << 23
 )
 
 // A knot is a security, and the choice that package unwind has made in it.
