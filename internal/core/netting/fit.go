@@ -41,6 +41,8 @@ type fitting struct {
 	// unwound has the deliveries that were left out there.
 	tied    []bool
 	unwound bitmap
+	// deferred has each peel worker's list of cash, which is all zeros between peels. Fresh memory would be a sixth of a small repair.
+	deferred [2][lanes][]Sum
 	// touched is nil except in a draft.
 	touched *accountSet
 }

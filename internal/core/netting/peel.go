@@ -175,11 +175,11 @@ func (p *peeler) half(side int) {
 	// A hostile chain can make a round of each obligation, and waking the cores would then cost more than the work.
 	if p.lastWork < parallelRows {
 		for _, w := range list[:count] {
-			p.work(side, &p.workers[side][w])
+			p.work(side, int(w))
 		}
 	} else {
 		shared := list
-		parallel.GuardedEach(count, func(i int) { p.work(side, &p.workers[side][shared[i]]) })
+		parallel.GuardedEach(count, func(i int) { p.work(side, int(shared[i])) })
 	}
 	p.lastWork = 0
 	for _, w := range list[:count] {
@@ -230,10 +230,12 @@ func (p *peeler) passOn(side, number int) {
 }
 
 // work gives each of a worker's accounts its turn. A lane also gives one to each account that it makes short.
-func (p *peeler) work(side int, w *peelWorker) {
-	if w.cash == nil {
-		w.cash = make([]Sum, p.members())
+func (p *peeler) work(side, number int) {
+	w := &p.workers[side][number]
+	if p.deferred[side][number] == nil {
+		p.deferred[side][number] = make([]Sum, p.members())
 	}
+	w.cash = p.deferred[side][number]
 	if side == delivery {
 		var terms [overlap]Obligation
 		var numbers [2 * overlap]uint32
