@@ -174,7 +174,7 @@ func (g *Guard) receive(from int, msg []byte) {
 		g.disownedBy[sender].Store(r.Bool() && g.keeps(sender))
 		signal(g.wake)
 	case kind == msgMarks && fromPeer:
-		m.marks = p.heads
+		m.marks = latestOf(m.marks, p.heads) // A renewal must not displace a block that a confirmation waits for.
 		signal(g.wake)
 	case kind == msgShares && fromPeer:
 		m.add(p)

@@ -94,7 +94,11 @@ func (n *node) Send(to int, _ transport.Lane, _ transport.Topic, msg []byte) {
 			n.w.messages++
 			delay = n.w.delay
 		})
-		time.AfterFunc(delay, func() { other.handle(int(n.id), msg) })
+		time.AfterFunc(delay, func() {
+			var handle func(int, []byte)
+			n.w.locked(func() { handle = other.handle })
+			handle(int(n.id), msg)
+		})
 	}
 }
 
