@@ -141,7 +141,7 @@ func (t *Tally) DraftDue() func() Draft {
 			return Draft{Mend: true}
 		}
 		fit := t.rows.Draft(struck, request, members)
-		return Draft{Legs: fit.Legs, Wanting: fit.Wanting}
+		return Draft{Legs: fit.Legs, Wanting: fit.Wanting, Whole: t.rows.MayAbandonDraft()}
 	}
 }
 

@@ -80,7 +80,7 @@ type DraftStep struct {
 	Reports bool
 	// Earliest is the least number that a vote for a draft can still need.
 	Earliest uint64
-	// Mend and EarliestMend are the same for a mend. If Confirms is set, only that vote can save the last draft from being abandoned at the cut.
+	// Mend and EarliestMend are the same for a mend. If Confirms is set, only that vote can keep the cut from abandoning the last draft, if that is a whole one.
 	Mend         protocol.Claim
 	Confirms     bool
 	EarliestMend uint64
@@ -203,8 +203,8 @@ func (m Marks) Len() int { return len(m.list) }
 type Draft struct {
 	Legs    []protocol.Leg
 	Wanting []protocol.Account
-	// Mend says that it is only a mend, which has neither.
-	Mend bool
+	// Mend says that it is only a mend, which has neither. Whole says that it is no repair, and so counts only once five authorities have it.
+	Mend, Whole bool
 }
 
 // stageDraft sends a draft ahead to the ledgers, and records how it differs from the last. It locks nothing, and

@@ -166,6 +166,8 @@ func TestACutStopsADraftThatFiveHaveNotFitted(t *testing.T) {
 		}
 		w.Council.Apply(w.Council.Marks().Height()+1, []machine.Entry{{Attestation: protocol.Attestation{Claim: w.Council.Governance().ClockVote(protocol.Cut, 1)}}})
 		tally.Heed(w.Council.Marks())
-		story.Want(t, "whether the draft went on", len(fit().Legs) > 0, confirmed)
+		draft := fit()
+		story.Want(t, "whether the draft is a whole one", draft.Whole, true)
+		story.Want(t, "whether it went on", len(draft.Legs) > 0, confirmed)
 	}
 }

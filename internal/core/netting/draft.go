@@ -71,6 +71,9 @@ func (t *Tally) Mend(struck []uint32, request Request, members int) {
 // A replacement is what a whole draft has taken the place of.
 type replacement struct{ draft *draft }
 
+// MayAbandonDraft reports whether AbandonDraft would do anything.
+func (t *Tally) MayAbandonDraft() bool { return t.replaced != nil }
+
 // AbandonDraft takes back the last call of Draft, if that made a whole draft in version 4. The tally is then the same however far the call had come.
 func (t *Tally) AbandonDraft() (abandoned bool) {
 	if t.replaced == nil {

@@ -27,6 +27,8 @@ type drafter struct {
 	// lead is what the clock last said of the balance check, and saidMend its last vote for a mend.
 	lead     time.Duration
 	saidMend protocol.Claim
+	// whole says that the last mark's draft was no repair.
+	whole bool
 }
 
 // observe takes the council's next step.
@@ -104,7 +106,7 @@ func (d *drafter) mendDue(g *gathering) bool {
 	switch {
 	case step.Mend.Kind == 0 || int(g.drafted.Load()) < step.Marks:
 		return false
-	case step.Confirms || d.joins(step.Mend):
+	case step.Confirms && d.whole || d.joins(step.Mend):
 		return true
 	case d.node.DraftsEveryBook:
 		return unfitted > 0
@@ -141,11 +143,12 @@ func (d *drafter) serve(ctx context.Context, g *gathering) {
 		draft := fit()
 		took, earlier := time.Since(began), int(g.drafted.Load())
 		d.mu.Lock()
+		d.whole = draft.Whole
 		if draft.Mend {
 			d.node.Log.Debug("mended a draft", "cycle", g.cycle, "mark", earlier+1, "before_cutoff", left, "took", took)
 			d.times.NoteMend(left, took)
 		} else {
-			d.node.Log.Info("fitted a draft", "cycle", g.cycle, "draft", earlier+1, "legs", len(draft.Legs), "before_cutoff", left, "took", took)
+			d.node.Log.Info("fitted a draft", "cycle", g.cycle, "mark", earlier+1, "legs", len(draft.Legs), "before_cutoff", left, "took", took)
 			d.times.Note(earlier, left, took)
 		}
 		d.mu.Unlock()
