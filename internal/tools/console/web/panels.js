@@ -231,7 +231,7 @@ function side(s) {
 function trade(f) {
   if (f.state === "STATE_UNSPECIFIED") return h("p.bad", f.refusal.message);
   if (f.state !== "STATE_SHAPED") return h("div", obligation(f), matching(f));
-  const closes = Number(f.parts[0].close_ms ?? 0);
+  const closes = Number(f.parts[0]?.close_ms ?? 0);
   return h("div", closes ? h("p", h("span.pill.undecided", "repo"), ` Its close falls due at ${new Date(closes).toISOString()}, if its open has settled.`)
     : h("p", h("span.pill.undecided", "shaped"), ` Divided into ${f.parts.length} parts, each of which settles or fails by itself.`),
     f.parts.map((p, i) => obligation(p.status, `${closes ? ["The open", "The close"][i] : `Part ${i + 1}`}, ${p.quantity} units ${Number(p.cash ?? 0) ? `for ${amount(p.cash, "CASH")}` : "free of payment"}: `)), matching(f));
