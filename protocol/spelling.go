@@ -109,6 +109,9 @@ func ParseSpelling(text []byte, most int, visit func(*Obligation)) (*Spelling, e
 		})
 		visit(&o)
 	}
+	if len(text) > len(s.rows)*4*UsualSpelling {
+		s.parsed = "" // A few long rows must not take twice their memory while their call waits.
+	}
 	return s, r.Done()
 }
 
