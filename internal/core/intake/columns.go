@@ -3,7 +3,6 @@ package intake
 import (
 	"encoding/binary"
 	"math/bits"
-	"runtime"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -213,18 +212,6 @@ func shortNumber(data []byte, at int) (number uint64, next int) {
 	return word&0x0fff_ffff | word>>32<<28, next
 }
 
-const namesAtOnce = 32
-
-// fetchNames brings some plain rows' names into the processor's cache. These loads depend on no branch, so they wait for memory together.
-func (c *columns) fetchNames(net *protocol.Network, from, to int, number func(i int) int) {
-	var sum byte
-	for i := from; i < to; i++ {
-		t := &c.terms[number(i)]
-		sum += net.MemberName(t.Buyer)[0] + net.MemberName(t.Seller)[0] + net.AssetName(t.Security)[0]
-	}
-	runtime.KeepAlive(sum)
-}
-
 // spell spells out so many of the rows, whose numbers it asks for. The network must have their names.
 func (c *columns) spell(net *protocol.Network, spelling *protocol.Spelling, count int, number func(i int) int) {
 	const namesSize = 48 // is about how much longer a row is with its names and its date
@@ -233,9 +220,6 @@ func (c *columns) spell(net *protocol.Network, spelling *protocol.Spelling, coun
 	var head protocol.PlainHead
 	var venue uint8
 	for i := range count {
-		if i%namesAtOnce == 0 {
-			c.fetchNames(net, i, min(i+namesAtOnce, count), number)
-		}
 		row := number(i)
 		place, t := c.places[row], &c.terms[row]
 		if !c.plain(row) {
