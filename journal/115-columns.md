@@ -37,12 +37,22 @@ So nothing that is signed or stored has changed, and versions 1 to 3 gain as wel
 
 ## Each change by itself
 
-FIGURES
+`BenchmarkStages` times a peer's batch of 2,048 rows from a venue, in ns a row, on one core of a Zen 5 host. The floors are the review's.
+
+| stage | before | after | after, without AVX-512 | floor |
+| --- | --- | --- | --- | --- |
+| parsing, spelling and identities | 203 | 159 | 160 | 70 |
+| checks, and the bundle's tree | 266 | 85 | 135 | 110 |
+| the tree of answers | 259 | 91 | 133 | 55 for its hashes |
+| the shard's thread | 342 | 145 | 138 | 100 |
+
+CLUSTER
 
 ## What failed, and wrong guesses
 
 - We expected the format to be most of the gain. Parsing, checking and the tree fell from 730 to 335 ns without it, where the prototype of the format took 260 to 280.
 - We expected hashing to be next. It was [the index](116-a-long-day.md), which a short run hardly shows: two thirds of a shard's time after 36 million rows.
+- Fetching 32 rows' names ahead of spelling them gained nothing in eight runs side by side: 1,238 ns a row against 1,236. It was removed.
 - The first run of the new code showed the same 4.3 µs a row. Its one cycle lasted 30 s and its rows came in 8, so idle consensus was most of that. The rows a second had nearly doubled.
 
 ## What is left

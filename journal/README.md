@@ -129,6 +129,8 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [114 Long locks and the conclusion](114-long-locks-and-the-conclusion.md) | Send a long lock as fragments of an erasure code, and conclude on all cores | Stages at every mend; a vote that concludes the cycle | A long lock is ordered in 56 ms, against 106. The next block still waits for the conclusion. | d3642fa3 |
 | [111 Prompt netting](111-prompt-netting.md) | Mends by vote up to the cut, whole drafts that the cut abandons, and caps on what it waits for | Marks by rows alone; a second copy of the draft (both reasoned) | A cut waits for at most one repair. Hostile books still take over 10 s. | |
 | [112 Knots](112-knots.md) | Divide each quantity into rings and shortest paths, and let dealers net the rest | Paths alone; five cures for the last points of value | A million with an auction: 6.6 s to 0.15 s, and 3 points more settle | |
+| [115 One spelling, and columns](115-columns.md) | Spell each row once, read plain rows into arrays, and keep every signed byte | Signing numbered rows, with one leaf for a bundle's answer | Checking and saving a venue's row fell from 1.07 to 0.48 µs |
+| [116 A long day](116-a-long-day.md) | One filter in memory over a day's index; the default shards follow the total | A flat table; larger filters; huge pages | A row's cost hardly grows with the day |
 | [113 Failures off the path](113-failures-off-the-path.md) | List an open trade in the tree only in its first cycle and its last, and record only the side that each exclusion blames | A bitmap, and a tree that is attested after the commit | Proofs keep their format. | |
 | [121 Repos](121-repos.md) | End an open in the cycle before its close, and key lots by the close's time, so that the council keeps no link | A search for each due close's open; a close that rides on its open; a time in each row of a lot (all reasoned) | A day with 5 million repos has 20 ms to the lock, and 0.5 s after midnight's cut. | |
 | [122 Repos and old readers](122-repos-and-old-readers.md) | Turn a close's parties, and refuse a reader that has not said that it knows repos | Showing two parts of a sale; a kind that old programs ignore (both reasoned) | 68e3ceba's commands are refused, or shown nothing. | |
