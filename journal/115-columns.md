@@ -46,7 +46,20 @@ So nothing that is signed or stored has changed, and versions 1 to 3 gain as wel
 | the tree of answers | 259 | 91 | 133 | 55 for its hashes |
 | the shard's thread | 342 | 145 | 138 | 100 |
 
-CLUSTER
+These runs had all 15 processes and the driver on four cores of a busy host, with four shards and no AVX-512. They were overloaded, so no rate here is one that holds. Every record passed its check.
+An authority's time includes its netting, its tally and its share of consensus. The new side also has the other changes of the same days, and the SDK's gains were not measured apart.
+
+| in the order of running | µs a row at an authority | in the driver and its SDK | rows a second | an authority's folder, MB |
+| --- | --- | --- | --- | --- |
+| 2.4 million from venues, 1ac4d928 | 3.49 | 4.87 | 118,000 | 105 |
+| now | 2.61 | 2.98 | 171,000 | 99 |
+| 1ac4d928 | 4.22 | 5.70 | 98,000 | 106 |
+| now | 2.57 | 2.83 | 187,000 | 99 |
+| 960,000 signed by both, 1ac4d928 | 12.8 | 8.5 | 34,000 | 150 |
+| now | 8.9 | 4.2 | 53,000 | 147 |
+
+An earlier pair with AVX-512, at a load of 650, gave 4.63 and 3.33 µs, and only 1.16 times the rate. **The targets, a third of the time and 2.5 times the rate, were missed in these runs.** They are too short to show
+what the index gains.
 
 ## What failed, and wrong guesses
 
@@ -60,4 +73,4 @@ CLUSTER
 In the last profile, of an authority's time: checking peers' batches 21%, the shards 18%, the origin 14%, the tally 9%, links 9%, consensus 4%, the collector 3% and blobs 3%.
 No stage is most of it any more. The origin reads each row twice and hashes its leaf twice. A dated trade is not plain, so it still gets every rule by itself.
 
-Rows that both parties sign gained little. A third of their time is the signature kernels, which [are near their floor](63-lanes.md).
+In the stages, rows that both parties sign gained little, so their one pair of runs may flatter them. A third of their time is the signature kernels, which [are near their floor](63-lanes.md).

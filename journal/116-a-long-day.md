@@ -40,7 +40,8 @@ These are the mean ns a row of runs side by side, each on one core of a very bus
 | screening 512 rows at a time, so that their slots are still cached when they are saved | 10 million | 1,278 and 1,332 | 1,098 and 1,174 |
 | one lock for many keys, and spellings from a pool | 8 million | 1,222 and 1,349 | 1,042 and 1,168 |
 
-LONG
+With all of those, one shard took 90 million rows without AVX-512, which is four times a shard's part of 180 million. Its tenths cost 1,330, 1,290, 1,274, 1,552, 1,269, 1,485, 1,363, 1,194, 1,327 and 1,445 ns a row.
+The last is 1.09 times the first, and the worst 1.17 times. The first tenth has nine million rows, so it is not quite an empty shard. That was one run. We did not try 180 million, or a whole cluster with so many.
 
 ## The default number of shards
 
