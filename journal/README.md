@@ -137,6 +137,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [117 Heads offered unasked](117-heads-offered-unasked.md) | Sign each block when the log has it, and save heads in two slots with one sync | Offering at the shard (built); keepers that put heads together (reasoned) | A lone deposit: 35 ms to 9 | |
 | [118 Silent nodes, and rushes](118-silence-and-rushes.md) | Ask a node's health when a write is late; leave stored rows out of the window | Constant probes; a wider window | A tenfold rush queues for 0.1 s, and not 1 s, in a model | |
 | [123 The readers' share](123-the-readers-share.md) | Ration reads and handshakes, hush them at each cut-off, and give a crowd only what keeps timers on time | A fixed share of the cores alone | Worst finality beside 600 readers: 16.9 s to 0.5 s | |
+| [124 The largest member's day](124-the-largest-members-day.md) | Keep a book for each member outside the replicated state, record events in the shard, and stream statements | Sums in the council's state | Funding with 2.3 million open: a 503 to 0.05 s | |
 | [119 Load is no outage](119-load-is-no-outage.md) | A log, a shard or a timer earns patience by how late it has lately been | A longer fixed time; links, processor time or timers alone (reasoned) | An overload had all seven authorities declare an outage, and now has none | |
 | [120 One more try](120-one-more-try.md) | A disturbed cycle commits at once, and spares what fails in it, four times at most | Waiting for funding; sparing only last tries (reasoned) | After a pause of 1.6 s, final 0.1 to 0.4 s after the return in simulation, against 4.8 to 7.6 s | |
 
