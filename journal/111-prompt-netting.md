@@ -24,6 +24,13 @@ The options that lost were reasoned about, and not built. **The tally still stan
 A stop is a flag that the long loops look at, and that unwinds the stack as a panic does. An abandoned draft leaves only the accounts' numbers behind, and every authority gives those before it looks at the flag.
 `TestRepairsUnderTheRulesOfARealNetwork` stops one authority's draft at a random moment, and compares its fit with another's. It passed 1,000 seeds.
 
+## What mends gain
+
+In one run of `BenchmarkCutToFinality` at 30 million, on four busy cores, the path took 519 ms with 120,000 late rows and 521 ms after a rush of 4.5 million. A review of 68e3ceba had 540 and 2,336 on eight.
+The mends took 5.1 s before the cut. The benchmark lets them finish, so it does not show a host that falls behind. The largest part of proposing is now blame for the 3.7 million failures.
+
+Fifteen processes on four cores played three cycles of 450,000 with an auction. A cycle had up to eight marks. One mend began after the cut-off, only to confirm a repair, which needs no confirming. Authorities now give that vote only for a whole draft.
+
 ## The caps
 
 Repairs and attempts have these limits. A whole draft keeps those of version 3.
@@ -51,14 +58,14 @@ These are single runs of three cycles of 3 million, with two drafts, on four cor
 
 ## What is left
 
-Ten seconds for every book is **not reached**. `BenchmarkSlowestBooks` had these first attempts without a draft, on the same busy host, before the caps on one account were added.
+Ten seconds for every book is **not reached**. These are single first attempts of `BenchmarkSlowestBooks` without a draft, two at a time on four cores. Version 3's are from its known issues, on other busy hosts. Books of 13 and 29 million were not run.
 
-| book | obligations | processor seconds | where they go |
-| --- | --- | --- | --- |
-| `absurd-seesaw` | 260,000 | 11 | the pair's exchanges, and putting back |
-| the same | 2.1 million | 22 | a third each to the search, the waiting room and exchanges |
-| cash at half of need, all urgent | 2.1 million | 28 | reading dealers' accounts again in each round |
-| no funds | 2.1 million | 25 | a drain that fails |
+| book | obligations | seconds | of processor | version 3's | where they go |
+| --- | --- | --- | --- | --- | --- |
+| `absurd-seesaw` | 4.2 million | 22 | 22 | 57 | about a third each to the search, the waiting room and exchanges, all on one core |
+| the same | 6.3 million | 8 | 9 | 74 | it is too large to search whole |
+| cash at half of need, all urgent | 4.2 million | 21 | 34 | 86 | reading dealers' accounts again in each round. 378 members are named |
+| no funds | 4.2 million | 20 | 32 | not known | a drain that fails |
 
 The stages that must finish have a share for each obligation, which is what keeps a hostile pair from spending others' steps. Smaller shares leave out obligations that fit, or name honest members.
 Exchanges that do not read a dealer's whole account in each round are still the cure that is needed.

@@ -41,6 +41,19 @@ an account that a knock-on made short opened debits only until it was whole, so 
 
 A small book with many knots is now fitted as a large one. At 40,000, `crossing` took 0.9 s of processor time and now 0.06, for 0.4 points more that are late. At 250,000 it took 7.2 s and now 0.23, with 1.9 points fewer.
 
+## Fresh seeds
+
+Sixteen markets of the shape `contested`, seeds 901 to 916, had four cycles of a million each. Version 3 had two drafts, and version 4 five mends besides, all at fixed times and with the funds of the cut-off. These are single runs.
+
+| | best | worst |
+| --- | --- | --- |
+| value that was late, beside version 3, in points | -0.46 | +0.08 |
+| value that was lost in the end | -0.18 | +0.02 |
+| a market's slowest cycle after the cut, in processor seconds: version 3 | 0.06 | 6.0 |
+| version 4 | 0.05 | 0.82 |
+
+With seed 901, `crossing` fell from 7.6 s to 0.30 and had 0.89 points less late, and `syndicate` fell from 0.29 s to 0.05. The ordinary `short` and `auction` settled the same.
+
 ## What failed
 
 Each is in the history.
