@@ -273,16 +273,17 @@ func (x *exporter) fetchBlobs(ctx context.Context, blobs []protocol.Hash, take f
 }
 
 // fetch asks one node after another, until read is satisfied with an answer, and goes on asking that one first.
-// A slow node cannot be told from a slow link, so each round gives them all more time.
+// A slow node cannot be told from a slow link, so each round gives them all more time, unless none has sent anything.
 func (x *exporter) fetch(ctx context.Context, request func() *pb.ReadTapeRequest, read func(io.Reader) error) (last error) {
 	const rounds = 3
 	if x.sources == nil {
 		x.sources = x.handle.client.ranked(x.name.Group)
 	}
-	for try := 0; try < rounds*len(x.sources) && ctx.Err() == nil; try++ {
+	heard := false
+	for try := 0; try < rounds*len(x.sources) && ctx.Err() == nil && (heard || try < len(x.sources)); try++ {
 		n := x.server(x.sources[0])
 		patient, cancel := context.WithTimeout(ctx, x.Timeout<<(2*(try/len(x.sources))))
-		err := x.fetchFrom(patient, n, request(), read)
+		err := x.fetchFrom(patient, n, request(), &heard, read)
 		cancel()
 		if _, local := errors.AsType[*os.PathError](err); local || err == nil {
 			return err
@@ -293,7 +294,7 @@ func (x *exporter) fetch(ctx context.Context, request func() *pb.ReadTapeRequest
 	return &UnansweredError{Group: x.name.Group, Cause: cmp.Or(ctx.Err(), errNoAgreement), Last: last}
 }
 
-func (x *exporter) fetchFrom(ctx context.Context, n *node, request *pb.ReadTapeRequest, read func(io.Reader) error) (err error) {
+func (x *exporter) fetchFrom(ctx context.Context, n *node, request *pb.ReadTapeRequest, heard *bool, read func(io.Reader) error) (err error) {
 	request.Shard = x.shard
 	request.Pass, err = x.handle.authToken(n)
 	if err != nil {
@@ -307,5 +308,9 @@ func (x *exporter) fetchFrom(ctx context.Context, n *node, request *pb.ReadTapeR
 	}
 	defer stream.Close()
 	defer cancel() // This runs first, so that Close does not wait for the node.
-	return read(&auditLogReceiver{receive: stream.Receive})
+	return read(&auditLogReceiver{receive: func() (*pb.ReadTapeResponse, error) {
+		m, err := stream.Receive()
+		*heard = *heard || err == nil
+		return m, err
+	}})
 }

@@ -14,7 +14,7 @@ import (
 // censusRest is how many times as long as a census took the next is put off, since a large archive may be on slow storage.
 const censusRest = 100
 
-// A census has the sizes of the archive folder's files. None ever goes or shrinks, so a loss shows long before the scrub comes to it.
+// A census has the sizes of the archive folder's files. None ever shrinks, or goes unless it has expired, so a loss shows long before the scrub comes to it.
 type census struct {
 	folder fs.FileInfo
 	sizes  map[string]int64
@@ -38,12 +38,14 @@ func (all *Followers) takeCensus(cold *coldStorage, last *census) error {
 	if folder == nil {
 		return nil
 	}
+	cold.counting.Lock()
+	defer cold.counting.Unlock()
 	sizes, whole := blob.Sizes(cold.dir)
 	if !whole || !cold.isAt(folder.identity) {
 		return nil // The folder is away, which its watcher sees to.
 	}
 	for name, size := range last.sizes {
-		if sizes[name] < size && vfs.SameFile(last.folder, folder.identity) {
+		if sizes[name] < size && !cold.expired[name] && vfs.SameFile(last.folder, folder.identity) {
 			all.Log.Error("a file of the archive folder has gone or shrunk", "folder", cold.dir, "file", name)
 			if err := errors.Join(cold.reopen(), all.doubtArchivedDays()); err != nil {
 				return err
@@ -51,6 +53,7 @@ func (all *Followers) takeCensus(cold *coldStorage, last *census) error {
 			break
 		}
 	}
+	cold.expired = nil
 	*last = census{folder: folder.identity, sizes: sizes}
 	return nil
 }

@@ -51,6 +51,10 @@ type coldStorage struct {
 	moveFails  atomic.Bool
 	free       atomic.Uint64 // as of the last look, since a scrape must not wait for the folder
 
+	// counting is held through a census, and while old days are deleted. expired has the files that have gone that way since the last census.
+	counting sync.Mutex
+	expired  map[string]bool
+
 	readers chan struct{}
 	mu      sync.Mutex
 	reads   []*coldRead // under way or late, oldest first

@@ -71,7 +71,11 @@ func TestOnlyDaysBeyondTheRetentionAreDeleted(t *testing.T) {
 		must(0, cold.put([]byte{9, 0})) // A later day keeps the same blob.
 		p.self.Config.ArchiveDays = days
 		p.contents.Today.Date = uint32(protocol.DateOf(time.Now()))
-		must(0, p.followers.expire(t.Context(), cold))
+		var files census
+		must(0, errors.Join(p.followers.takeCensus(cold, &files), p.followers.expire(t.Context(), cold), p.followers.takeCensus(cold, &files)))
+		if p.inventory.losses > 0 {
+			t.Error("the deletion is taken for a loss")
+		}
 		store := cold.folder.Load().store
 		if first, second := store.Has(sha256.Sum256(batchOfDay(1))), store.Has(sha256.Sum256([]byte{9, 0})); first == wantDeleted || !second {
 			t.Errorf("with %d days, the archive has the first day: %v, and the blob that is kept again: %v", days, first, second)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 )
 
@@ -43,13 +44,25 @@ func (all *Followers) expire(ctx context.Context, cold *coldStorage) error {
 			before = from.Midnight()
 		}
 	}
+	cold.counting.Lock()
+	defer cold.counting.Unlock()
 	cold.changing.Lock()
 	defer cold.changing.Unlock()
 	folder := cold.folder.Load()
 	if folder == nil || folder.store.ReadOnly() || !cold.isAt(folder.identity) {
 		return nil
 	}
+	if cold.expired == nil {
+		cold.expired = map[string]bool{}
+	}
+	had, _ := blob.Sizes(cold.dir)
 	deleted, err := folder.store.Expire(before)
+	has, _ := blob.Sizes(cold.dir)
+	for name := range had {
+		if _, left := has[name]; !left {
+			cold.expired[name] = true
+		}
+	}
 	if deleted > 0 {
 		all.Log.Info("deleted old history from the archive folder", "before", protocol.DateOf(before), "bytes", deleted)
 	}

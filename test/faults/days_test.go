@@ -280,6 +280,8 @@ func TestNothingActsTwiceAfterOldDaysAreDeletedOrABackupIsRestored(t *testing.T)
 			return !slices.ContainsFunc(everyone, func(id protocol.NodeID) bool { return a.logged(id, "moved history") == 0 })
 		})
 
+		a.korvane("export --daily --from-closing-state --genesis %s --history history", genesis)
+
 		// Each of these starts again on a copy that was made while it ran.
 		for _, id := range []protocol.NodeID{authorities[0], reserve[0]} {
 			copied := a.path(fmt.Sprint("backup-", int(id)))
@@ -308,7 +310,6 @@ func TestNothingActsTwiceAfterOldDaysAreDeletedOrABackupIsRestored(t *testing.T)
 				!slices.ContainsFunc(a.infos(everyone), func(i client.Info) bool { return i.MissingArchiveDays > 0 || i.ArchiveDays != keptDays })
 		})
 		a.replay("the deletion", 2)
-		a.korvane("export --daily --from-closing-state --genesis %s --history history", genesis)
 
 		a.prune()
 		for _, round := range []nodes{{authorities[0], reserve[0]}, {authorities[1], reserve[1]}, {authorities[2]}} {
