@@ -34,7 +34,15 @@ Each cycle visited every open trade. Those that only wait for their date are now
 `go test -tags long ./test/faults -run NONE -bench 'Age$' -benchtime 1x` plays 60 days of 100,000 signed trades on 15 real nodes, whose clocks skip. It ran once, on four cores of a host with a load average of 150 to 500.
 Each figure is the median of three days. A day has 24 cycles and no ledger transactions, so it understates what grows with those. After day 37 we deleted the authorities' old archive files by hand, to spare the disk.
 
-@TABLE@
+| | day 10: processor s | day 60 | day 10: MB | day 60 |
+| --- | --- | --- | --- | --- |
+| export, written | 0.31 | 0.23 | 15.8 | 16.3 |
+| audit, read | 1.53 | 1.38 | 43.5 | 46.6 |
+| audit, added to the results | | | 5.0 | 5.0 |
+| rebuild of an authority until it signs, fetched | 1.42 | 1.42 | 130 | 134 |
+| recovery, read | 2.28 | 2.30 | 214 | 226 |
+
+The host was busier on day 10, so the times resolve no more than about 20%. The bytes grow by 3 to 7%.
 
 A recovery here is the council's plan and one node's restore, with a whole day to run again.
 

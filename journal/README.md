@@ -140,7 +140,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [124 The largest member's day](124-the-largest-members-day.md) | Keep a book for each member outside the replicated state, record events in the shard, and stream statements | Sums in the council's state | Funding with 2.3 million open: a 503 to 0.05 s | |
 | [119 Load is no outage](119-load-is-no-outage.md) | A log, a shard or a timer earns patience by how late it has lately been | A longer fixed time; links, processor time or timers alone (reasoned) | An overload had all seven authorities declare an outage, and now has none | |
 | [120 One more try](120-one-more-try.md) | A disturbed cycle commits at once, and spares what fails in it, four times at most | Waiting for funding; sparing only last tries (reasoned) | After a pause of 1.6 s, final 0.1 to 0.4 s after the return in simulation, against 4.8 to 7.6 s | |
-| [125 Closing states](125-closing-states.md) | Sign the checkpoint at which a day turns, and keep only the audit's books as its result | A common end for each day; a running sum in the nodes | @SHORT@ | 24cbf2de |
+| [125 Closing states](125-closing-states.md) | Sign the checkpoint at which a day turns, and keep only the audit's books as its result | A common end for each day; a running sum in the nodes | Day 60 read 3 to 7% more than day 10. | 24cbf2de |
 | [126 Recovery, and old days](126-recovery-and-old-days.md) | Recover from a closing state that the signer has audited, and delete archived files by their age | The lost quorum's word | No old transfer, mint or trade acted again. | afc62f7c |
 
 ## Bugs
