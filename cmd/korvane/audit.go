@@ -17,7 +17,6 @@ import (
 	"korvane.example/korvane/internal/base/progress"
 	"korvane.example/korvane/internal/base/textfile"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
@@ -70,7 +69,7 @@ and how much of that a quorum has signed. It changes nothing on them.`,
 	cmd.Flags().StringArrayVar(&disks, "disk", nil, "the node.toml `file` of a stopped node; give it again for each worker, and each other node of the group")
 	cmd.Flags().BoolVar(&daily, "daily", false, "add only what the folder lacks, with the signed closing states")
 	cmd.Flags().BoolVar(&fromClosing, "from-closing-state", false, "with --daily, begin a new folder at the latest closing state, and not at the genesis")
-	metricsFlag(cmd)
+	metricsFlag(cmd, audit.NoteExport)
 	cmd.MarkFlagsRequiredTogether("as", "key")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -126,14 +125,13 @@ and how much of that a quorum has signed. It changes nothing on them.`,
 }
 
 // metricsFlag lets a daily command say when it last succeeded, for an alert.
-func metricsFlag(cmd *cobra.Command) {
+func metricsFlag(cmd *cobra.Command, note func(path string) error) {
 	path := cmd.Flags().String("metrics", "", "`file` in which to write the time of a success, for node_exporter's textfile collector")
-	cmd.PostRunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.PostRunE = func(*cobra.Command, []string) error {
 		if *path == "" {
 			return nil
 		}
-		name := "korvane_" + cmd.Name() + "_timestamp_seconds"
-		return disk.WriteForAll(*path, fmt.Appendf(nil, "# HELP %s When korvane %s last succeeded.\n# TYPE %[1]s gauge\n%[1]s{file=%[3]q} %d\n", name, cmd.Name(), filepath.Base(*path), time.Now().Unix()))
+		return note(*path)
 	}
 }
 
@@ -209,7 +207,7 @@ It exits with 3 if something is wrong with the history, or if that ends before t
 	cmd.Flags().StringVar(&balances, "balances", "", "print the balances at the end of this `cycle`, or with \"end\" the last ones, if the history is sound")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.Flags().Bool("salvaged", false, "take parts that export --disk wrote, though no quorum has signed their ends")
-	metricsFlag(cmd)
+	metricsFlag(cmd, audit.NoteAudit)
 	cmd.MarkFlagsMutuallyExclusive("balances", "shards")
 	cmd.MarkFlagsMutuallyExclusive("salvaged", "shards")
 	cmd.MarkFlagsMutuallyExclusive("results", "reports")
