@@ -9,8 +9,8 @@ import (
 	"testing"
 )
 
-// metricLabels lists every label that a metric may have. Their values are nodes, groups, procedures and fixed codes.
-var metricLabels = strings.Fields(`file "cause" "group" "ledger" "outcome" "part" "peer" "procedure" "proposer" "result" "signer" "total" "verdict"`)
+// metricLabels lists every label that a metric may have. Their values are nodes, groups, procedures, fixed codes, and the name of a command's own file.
+var metricLabels = strings.Fields(`"cause" "file" "group" "ledger" "outcome" "part" "peer" "procedure" "proposer" "result" "signer" "total" "verdict"`)
 
 // Promise O3. Metrics are served with no login, so none may be divided by member.
 func TestNoMetricHasALabelForAMember(t *testing.T) {
