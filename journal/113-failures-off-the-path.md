@@ -36,15 +36,27 @@ The commit still builds the tree from whole rulings, and asserts that it is the 
 | the path, ms | 452 | 240 |
 | the path of a disturbed cycle at 3 million, ms | 302 | 108 |
 
+With all of them and mends, two runs at 30 million took 306 and 258 ms, 398 and 271 with a rush of 4.5 million (2,337 before), and 569 and 429 in a disturbed cycle.
+The targets of 190 and 240 ms are not met on four cores, and more were not tried. The benchmark lets every mend finish, and its mends took 2.9 and 3.3 s of the rush's 4.5.
+
 We had guessed 25 ns for a failure's blame, and it takes 70. A new failure's row is a cache miss, and so is the level of each seller's account.
 Keeping the last list of shortfalls would spare the accounts that have not moved, for 24 bytes more for each failure. It was not built, since a rush moves the accounts that have most of them.
 
 ## A day's trades that fall due
 
 The 7.9 s of [entry 74](74-the-market-at-full-size.md) were with cycles of 500 ms, in which nothing can come before the cut. A tally draws what falls due half a second after the last commit, and the timetable drafts a large book early, so no new mechanism was needed.
-`BenchmarkFallingDue` has 11.5 million fall due. It took 4.5 s to draw and tally them, 0.5 s for the draft, and **101 ms from the cut to finality**. Nearly all of that is the tree, which must list each one.
-A cycle that puts 40,000 by while 11.5 million wait took 5 ms. One that also tries 349,000 dated failures again took 24.
+`BenchmarkFallingDue` has 11.5 million fall due. These are two alternating runs of each, in ms.
+
+| | before | after |
+| --- | --- | --- |
+| drawing and tallying them, before the cut | 3,303 and 3,356 | 2,851 and 2,889 |
+| **from the cut to finality** | 328 and 269 | **82 and 87** |
+| a later cycle, which tries 349,000 failures again | 33 and 29 | 19 and 22 |
+
+Nearly all of what is left is the tree, which must list each one. On 15 processes and four cores, with cycles of 10 s, 960,000 were drafted ahead and final in 267 ms, and the record passed.
+An earlier run of 600,000, with cycles of 6 s on a host whose load was 500, made no draft and took 2.4 s.
 
 So a network needs cycles of about 15 s to have the draft in time. After an outage across midnight, the draw is still on the path.
 
 **The slow cycles beside 35 million that wait are not explained.** We played 7.3 million on 15 processes and four busy cores. The cycles took 0.1 to 1.7 s with no trend, and 34 to 84 ms once intake had ended, with all 7.3 million waiting. We stopped it before its record was checked.
+The council alone is not the cause: in `BenchmarkDates` a cycle took 10.5 ms beside 35 million, and 13.2 beside none.

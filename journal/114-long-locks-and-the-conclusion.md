@@ -49,6 +49,6 @@ So **the council's next block still waits for the conclusion**. Numbering what i
 | ms, on four cores, single runs | 0.9 million failures | 1.8 | 2.7 | 3.7 |
 | --- | --- | --- | --- | --- |
 | before | 554 | 954 | 1,419 | 1,569 |
-| after | 314 | 528 | 857 | 1,519 |
+| after | 300 | 436 | 681 | 1,014 |
 
-The host's load doubled during the last cycle. The second row has a node's own store of records, and the first a map, which is slower.
+Two other runs took 865 and 1,519 ms for the last. The second row has a node's own store of records, and the first a map, which is slower.
