@@ -66,6 +66,9 @@ func (e *episode) onLines(line simulation.Line) {
 	e.linger()
 	for _, node := range nodes {
 		e.world.SetLine(protocol.NodeID(node), e.usualLine(node))
+		if backlog := e.world.Backlog(protocol.NodeID(node)); backlog > 0 {
+			e.record.add(entry{Kind: noteBacklog, Sent: now() + backlog.Microseconds(), Nodes: []int{node}})
+		}
 	}
 }
 

@@ -102,11 +102,14 @@ func (j *judge) outages() (spells []spell) {
 	return spells
 }
 
-// troubles returns the spells outside which the service was there. One lasts from a fault until all nodes are ready after its episode.
+// troubles returns the spells outside which the service was there. One lasts from a fault until all nodes are ready after its episode, and thin lines have cleared.
 func (j *judge) troubles() []spell {
 	spells := []spell{{to: j.founded()}}
 	for _, p := range j.pauses {
 		spells = append(spells, spell{from: j.earliestCut(p.from), to: j.latestCommit(p.from) + calmAfter})
+	}
+	for _, backlog := range j.notesOf(noteBacklog) {
+		spells = append(spells, spell{from: backlog.Got, to: backlog.Sent + calmAfter})
 	}
 	unready, begins := map[int]bool{}, true
 	for _, e := range j.entries {

@@ -111,6 +111,17 @@ func (s *story) brokenRules() (rules []string) {
 	return rules
 }
 
+func TestAThinLineExcusesAnOutageOnlyUntilItsBacklogHasArrived(t *testing.T) {
+	for cycle, excused := range map[uint64]bool{9: true, 10: false} {
+		s := newStory()
+		s.entries = append(s.entries, &entry{Kind: noteBacklog, Got: 75 * second, Sent: 85 * second})
+		s.cycles[cycle].Disturbed = true
+		if broken := s.brokenRules(); (broken == nil) != excused {
+			t.Errorf("cycle %d is disturbed, and the judge finds %q", cycle, broken)
+		}
+	}
+}
+
 func TestTheJudgeNoticesEachWrongInAStoryOfAnOutage(t *testing.T) {
 	if s := newStory(); s.brokenRules() != nil {
 		t.Fatal("the true story breaks a promise:", &s.report)

@@ -26,6 +26,7 @@ const (
 	noteForgot       = "forgot"        // Between Sent and Got, Nodes got an old, empty or damaged disk. Text may limit that.
 	noteLedgerOut    = "ledger out"    // From Sent to Got a ledger had no quorum, and the council was left alone.
 	noteFlood        = "flood"         // From Sent to Got the member in Text flooded the authorities.
+	noteBacklog      = "backlog"       // At Got a thin line of Nodes was mended. What it had been given went on arriving until Sent.
 	noteCrash        = "crash"         // A node ended by itself.
 	noteStall        = "stall"         // With every fault undone, the run gave up waiting for Text.
 	noteBeyondBudget = "beyond budget" // Nodes, more than the budget allows, got empty disks. Their group stood still, and the run ended.

@@ -37,6 +37,18 @@ func (w *World) SetLine(id protocol.NodeID, line Line) {
 	w.lines[id] = line
 }
 
+// Backlog returns how long a node's line needs for what it has been given. A better line does not hurry that.
+func (w *World) Backlog(id protocol.NodeID) (longest time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, p := range w.living {
+		if p.seat == id {
+			longest = max(longest, time.Until(p.lineFree[0]), time.Until(p.lineFree[1]))
+		}
+	}
+	return longest
+}
+
 // Cut implements localnet.Simulator. As on a real link, what was sent meanwhile arrives if the connection outlasts the cut.
 func (w *World) Cut(from, to protocol.NodeID, cut bool) {
 	w.mu.Lock()
