@@ -320,7 +320,7 @@ func (r *run) askAgain(ctx context.Context) {
 	for _, old := range r.unsure {
 		request := proto.Clone(old.request)
 		request.(interface{ GetPass() *pb.Pass }).GetPass().Edition = uint32(r.known().latest().number)
-		r.spawn(func() { r.insist(ctx, groups[old.group], 1, 1, request) })
+		r.spawn(func() { r.awaitLateRepos(request, r.insist(ctx, groups[old.group], 1, 1, request)) })
 	}
 	r.writers.Wait()
 }

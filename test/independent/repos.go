@@ -90,6 +90,22 @@ func (r *run) awaitCloses(dice *rand.Rand, repos []*pb.Identity) {
 	}
 }
 
+// awaitLateRepos waits for the closes of repos that were refused, as before a switch, and that a repeat has now saved.
+func (r *run) awaitLateRepos(request, response proto.Message) {
+	sent, _ := request.(*pb.SubmitRequest)
+	answered, _ := response.(*pb.SubmitResponse)
+	var repos []*pb.Identity
+	r.mu.Lock()
+	for i, answer := range answered.GetAnswers() {
+		if o := sent.Obligations[i]; hasClose(o) && !oneSided(o) && answer.Cycle != 0 && r.shapes[identityOf(o)] == 0 {
+			r.shapes[identityOf(o)] = partsOf(o)
+			repos = append(repos, identityOf(o).message())
+		}
+	}
+	r.mu.Unlock()
+	r.awaitCloses(r.dice("late repos"), repos)
+}
+
 // lend plays a repo or a loan whose close is a few cycles off, and returns its identity.
 func (r *run) lend(dice *rand.Rand, twist int) *pb.Identity {
 	parties, kind := some(dice, []string{lender, rich[1]}, 2), pick(dice, []string{"", "", freeKind, paymentKind})
