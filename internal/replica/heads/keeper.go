@@ -104,6 +104,7 @@ func (g *Guard) untilSaving(ctx context.Context, last time.Time) error {
 			select {
 			case <-g.urgent:
 			case <-time.After(time.Until(last.Add(rationedSave))):
+			case <-ctx.Done():
 			}
 			return false
 		case <-ctx.Done():

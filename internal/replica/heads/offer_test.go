@@ -1,6 +1,7 @@
 package heads
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -118,6 +119,23 @@ func TestOneSeatCannotKeepAKeepersDiskBusy(t *testing.T) {
 		w.kill(reserve.Node(1))
 		if took := w.confirm(council, 11); took > 0 {
 			t.Errorf("another seat waits for %v", took)
+		}
+	})
+}
+
+func TestAKeeperStopsAtOnceWhileASaveIsRationed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		ctx, stop := context.WithCancel(w.Context())
+		keeper := w.nodes[reserve.Node(0)]
+		w.kill(keeper.id)
+		signal(keeper.guard.rationed)
+		go func() {
+			time.Sleep(time.Millisecond)
+			stop()
+		}()
+		began := time.Now()
+		if err := keeper.guard.untilSaving(ctx, began); err == nil || time.Since(began) > time.Millisecond {
+			t.Errorf("it ended after %v with %v", time.Since(began), err)
 		}
 	})
 }
