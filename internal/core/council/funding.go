@@ -27,7 +27,7 @@ type Unsettled struct {
 	HeldSince uint64
 	// Queued says that it waits for room under a mandate, which may not come in the next cycle.
 	Queued bool
-	// CloseMS is set for the close of a repo. HeldBy then speaks of its open, which may have settled.
+	// CloseMS is set for the close of a repo. HeldBy then speaks of its open, until that has settled.
 	CloseMS uint64
 }
 

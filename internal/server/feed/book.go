@@ -128,6 +128,13 @@ func (f *Feed) enter(b *book, row *Row, marks bookLine) {
 			marks |= lineRequested
 		}
 	}
+	if marks != 0 && row.Leg() == protocol.CloseLeg { // Its open has been entered before it.
+		open := f.marks(b, row.firstPart())
+		marks |= open & lineCancelled
+		if open == 0 {
+			o.Conditions = intake.TradeConditions{}
+		}
+	}
 	i, found := b.stretchAt(row.Ref.Cycle, f.startOf(row.Ref.Index))
 	if !found && marks == 0 {
 		return

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"slices"
 	"sort"
 
 	"korvane.example/korvane/internal/core/council/outcome"
@@ -228,7 +229,7 @@ func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 	if err != nil {
 		return page, err
 	}
-	return page, f.noteConditions(ctx, net, page.Outcomes, at.Batch)
+	return f.withConditions(ctx, net, reader, page, at)
 }
 
 // reached returns a point whose batch is not before its cycle's cut, or [ErrEarly].
@@ -246,28 +247,48 @@ func (f *Feed) reached(at Point) (Point, error) {
 	return at, nil
 }
 
-func (f *Feed) noteConditions(ctx context.Context, net *protocol.Network, outcomes []Outcome, batch uint64) error {
-	if len(outcomes) == 0 {
-		return nil
+// withConditions gives a page of open obligations their conditions, and makes each close follow its open.
+func (f *Feed) withConditions(ctx context.Context, net *protocol.Network, reader Reader, page Page, at Point) (Page, error) {
+	if len(page.Outcomes) == 0 {
+		return page, nil
 	}
-	return f.source.Turn(ctx, func() {
-		for i := range outcomes {
-			outcomes[i].Conditions = f.conditionsOf(net, &outcomes[i].Row, batch)
+	var changed []changedClose
+	err := f.source.Turn(ctx, func() {
+		for i := range page.Outcomes {
+			o := &page.Outcomes[i]
+			o.Conditions = f.conditionsOf(net, &o.Row, at.Batch)
+			if o.Leg() != protocol.CloseLeg {
+				continue
+			}
+			c, cancelled := intake.CancellationOf(f.source.Records, o.firstPart())
+			if undecided := cancelled && c.Batch <= at.Batch && c.Cycle > at.Cycle; undecided || o.Conditions.HeldBy != 0 {
+				changed = append(changed, changedClose{Outcome: o, cancelled: undecided})
+			}
 		}
 	})
+	if err != nil || changed == nil {
+		return page, err
+	}
+	gone, err := f.followOpens(ctx, net, reader, changed, at)
+	page.Outcomes = slices.DeleteFunc(page.Outcomes, func(o Outcome) bool { return o.Leg() == protocol.CloseLeg && gone[o.firstPart()] })
+	return page, err
 }
 
 func (f *Feed) conditionsOf(net *protocol.Network, row *Row, batch uint64) intake.TradeConditions {
-	return intake.ConditionsOf(f.source.Records, row.firstPart(), batch).Heeding(net, row.Terms.Buyer, row.Terms.Seller)
+	buyer, seller := row.Terms.Buyer, row.Terms.Seller
+	if row.Leg() == protocol.CloseLeg { // Conditions name the parties as the open does.
+		buyer, seller = seller, buyer
+	}
+	return intake.ConditionsOf(f.source.Records, row.firstPart(), batch).Heeding(net, buyer, seller)
 }
 
 // stands reports whether an open obligation has no cancellation at a point that is sure to win.
 // A cancellation can lose only to an earlier cycle that will try the obligation. Those are closed, so all authorities agree on their days.
 func (f *Feed) stands(net *protocol.Network, row *Row, at Point) bool {
-	c, cancelled := intake.CancellationOf(f.source.Records, row.firstPart())
-	if cancelled && row.Leg() == protocol.CloseLeg { // It ends only with its open, which an earlier cycle may have settled.
-		return c.Batch > at.Batch || c.Cycle > row.Ref.Cycle
+	if row.Leg() == protocol.CloseLeg { // No cancellation reaches it. It ends only with its open.
+		return true
 	}
+	c, cancelled := intake.CancellationOf(f.source.Records, row.firstPart())
 	return !cancelled || c.Batch > at.Batch || c.Cycle > net.FirstCycleFrom(max(row.Ref.Cycle, at.Cycle+1), row.Timing.SettlementDate)
 }
 

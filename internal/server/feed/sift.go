@@ -49,7 +49,7 @@ func (f *Feed) Sift(ctx context.Context, member protocol.Member, sieve Sieve, fr
 	if err := f.restate(ctx, at.Cycle, page.Outcomes, outcome.Pending); err != nil {
 		return Page{}, err
 	}
-	return page, f.noteConditions(ctx, net, page.Outcomes, at.Batch)
+	return f.withConditions(ctx, net, Reader(member), page, at)
 }
 
 func (f *Feed) sift(ctx context.Context, b *book, sieve Sieve, from Cursor) (page Page, _ error) {
