@@ -166,43 +166,73 @@ func (h *Handle) councilEvents(ctx context.Context, from EventCursor, exceptions
 	}
 	page.Next = from
 	page.Next.shards = slices.Clone(from.shards)
-	if err := h.shardEvents(ctx, committed, &page); err != nil {
+	byShard, err := h.shardEvents(ctx, committed, &page)
+	if err != nil {
 		return page, err
 	}
 	last := committed
 	for _, at := range page.Next.shards {
 		last = min(last, at.cycle-1)
 	}
-	if from.outcomes.Cycle > last {
-		return page, nil
+	if from.outcomes.Cycle <= last {
+		err = h.outcomeEvents(ctx, Selection{From: from.outcomes, Last: last, ExceptionsOnly: exceptionsOnly, OmitOnTime: true}, &page)
 	}
-	began, told := time.Now(), len(page.Events)
-	for some, err := range h.Feed(ctx, Selection{From: from.outcomes, Last: last, ExceptionsOnly: exceptionsOnly, OmitOnTime: true}) {
+	page.weave(byShard, from.shards, committed)
+	return page, err
+}
+
+// weave puts the shards' events among the page's outcomes, by cycle. Only a request to cancel can come after an outcome of its trade.
+// So a shard's events are left for a later page from the cycle of the first request that would overtake a committed cycle's outcomes.
+func (page *EventPage) weave(byShard [][]Event, from []shardPlace, committed uint64) {
+	untold := page.Next.outcomes.Cycle
+	for shard, events := range byShard {
+		early := slices.IndexFunc(events, func(e Event) bool { return e.Kind == RequestEvent && e.Cycle > untold })
+		if early < 0 || untold > committed {
+			continue
+		}
+		cycle := events[early].Cycle
+		byShard[shard] = slices.DeleteFunc(events, func(e Event) bool { return e.Cycle >= cycle })
+		page.Next.shards[shard] = from[shard]
+		if cycle > from[shard].cycle {
+			page.Next.shards[shard] = shardPlace{cycle: cycle}
+		}
+		page.More = true
+	}
+	page.Events = append(slices.Concat(byShard...), page.Events...)
+	slices.SortStableFunc(page.Events, func(a, b Event) int { return cmp.Compare(a.Cycle, b.Cycle) })
+}
+
+// outcomeEvents adds some pages of outcomes.
+func (h *Handle) outcomeEvents(ctx context.Context, selection Selection, page *EventPage) error {
+	began := time.Now()
+	for some, err := range h.Feed(ctx, selection) {
 		if err != nil {
-			return page, err
+			return err
 		}
 		for _, o := range some.Outcomes {
 			page.Events = append(page.Events, Event{Kind: OutcomeEvent, Cycle: o.Cycle, Trade: o})
 		}
 		page.Next.outcomes = some.Next
-		if len(page.Events)-told >= outcomesPerPage || time.Since(began) > outcomeTime {
+		if len(page.Events) >= outcomesPerPage || time.Since(began) > outcomeTime {
 			break
 		}
 	}
-	page.More = page.More || page.Next.outcomes.Cycle <= last
-	return page, nil
+	page.More = page.More || page.Next.outcomes.Cycle <= selection.Last
+	return nil
 }
 
-// shardEvents adds a page of each shard, those that are furthest behind first.
-func (h *Handle) shardEvents(ctx context.Context, committed uint64, page *EventPage) error {
+// shardEvents reads a page of each shard, those that are furthest behind first, and moves the page's cursor past them.
+func (h *Handle) shardEvents(ctx context.Context, committed uint64, page *EventPage) (byShard [][]Event, _ error) {
 	batches, err := h.lastBatches(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	byShard = make([][]Event, len(batches))
+	count := 0
 	places, order := page.Next.shards, upTo(len(batches))
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(places[a].cycle, places[b].cycle) })
 	for some := range slices.Chunk(order, shardsAtOnce) {
-		if len(page.Events) >= shardEventsPerPage {
+		if count >= shardEventsPerPage {
 			page.More = true
 			break
 		}
@@ -215,19 +245,20 @@ func (h *Handle) shardEvents(ctx context.Context, committed uint64, page *EventP
 			})
 		}
 		if err := reads.Wait(); err != nil {
-			return err
+			return nil, err
 		}
 		for i, m := range answers {
 			places[some[i]] = shardPlace{cycle: m.Next.GetCycle(), batch: m.Next.GetBatch(), skip: m.Next.GetSkip()}
 			page.More = page.More || m.More
+			count += len(m.Events)
 			for _, e := range m.Events {
-				page.Events = append(page.Events, Event{Kind: eventKinds[e.Kind], Cycle: e.Cycle, Sender: api.ToParty(e.Sender), Trade: Outcome{
+				byShard[some[i]] = append(byShard[some[i]], Event{Kind: eventKinds[e.Kind], Cycle: e.Cycle, Sender: api.ToParty(e.Sender), Trade: Outcome{
 					Identity: api.ToIdentity(e.Obligation), Terms: api.ToTerms(e.Obligation), BuyerReference: e.BuyerReference, SellerReference: e.SellerReference,
 				}})
 			}
 		}
 	}
-	return nil
+	return byShard, nil
 }
 
 func (h *Handle) agreeOnEvents(ctx context.Context, shard int, from shardPlace, cycle, batch uint64) (*pb.GetEventsResponse, error) {

@@ -99,3 +99,28 @@ func TestACursorOfEventsIsReadOnlyAsItWasWritten(t *testing.T) {
 		}
 	}
 }
+
+// A reader that is behind gets outcomes from one source, and requests from another.
+func TestARequestToCancelIsToldAfterTheOutcomesOfEarlierCycles(t *testing.T) {
+	t.Parallel()
+	request := func(cycle uint64) Event { return Event{Kind: RequestEvent, Cycle: cycle} }
+	alleged := func(cycle uint64) Event { return Event{Kind: AllegedEvent, Cycle: cycle} }
+	outcome := func(cycle uint64) Event { return Event{Kind: OutcomeEvent, Cycle: cycle} }
+	from, reached := shardPlace{cycle: 3, batch: 7}, shardPlace{cycle: 10, batch: 40}
+	for name, c := range map[string]struct {
+		outcomesNext uint64
+		want         []Event
+		next         shardPlace
+	}{
+		"the outcomes are all read":    {10, []Event{request(3), outcome(3), alleged(4), request(5), alleged(6)}, reached},
+		"only its own cycle's are due": {5, []Event{request(3), outcome(3), alleged(4), request(5), alleged(6)}, reached},
+		"an earlier cycle's are due":   {4, []Event{request(3), outcome(3), alleged(4)}, shardPlace{cycle: 5}},
+		"the reader has not moved":     {2, []Event{outcome(3)}, from},
+	} {
+		page := EventPage{Events: []Event{outcome(3)}, Next: EventCursor{outcomes: Cursor{Cycle: c.outcomesNext}, shards: []shardPlace{reached}}}
+		page.weave([][]Event{{request(3), alleged(4), request(5), alleged(6)}}, []shardPlace{from}, 9)
+		if fmt.Sprint(page.Events) != fmt.Sprint(c.want) || page.Next.shards[0] != c.next || page.More != (c.next != reached) {
+			t.Errorf("if %s, the page is %+v", name, page)
+		}
+	}
+}

@@ -77,6 +77,9 @@ func TestOneFeedTellsAMemberEverything(t *testing.T) {
 	hears("outcome rejected B1 S1")
 
 	again := buyer.follow(new(string), len(all))
+	if trades := slices.DeleteFunc(slices.Clone(again), func(e string) bool { return strings.HasPrefix(e, "received") }); !slices.Equal(trades, all[2:]) {
+		t.Errorf("from the beginning it tells of trades in the order %q", trades)
+	}
 	if slices.Sort(all); !slices.Equal(slices.Sorted(slices.Values(again)), all) {
 		t.Errorf("from the beginning it tells %q", again)
 	}
