@@ -9,6 +9,7 @@ import (
 	"io"
 	"mime"
 	"mime/multipart"
+	"net"
 	"net/http"
 	"net/textproto"
 	"os"
@@ -201,6 +202,16 @@ func TestEveryListHasACursorAndAStatementIsStreamed(t *testing.T) {
 	buyer.answers("GET", "statements/outcomes.xls?cycle=1", "", 400, "BAD_FIELD", "outcomes.csv")
 	buyer.answers("GET", "statements/outcomes.csv?cycle=99999999", "", 400, "NOT_SETTLED")
 	buyer.by("nobody").answers("GET", "statements/outcomes.csv?cycle=1", "", 401)
+
+	// In HTTP/1.0 a response that is broken off looks just like one that has ended.
+	conn, err := net.Dial("tcp", strings.TrimPrefix(buyer.url, "http://"))
+	check(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "GET /statements/outcomes.csv?cycle=%d HTTP/1.0\r\nHost: %s\r\nAuthorization: Bearer %s\r\n\r\n", settles, conn.RemoteAddr(), buyer.token)
+	check(t, err)
+	answer, err := io.ReadAll(conn)
+	check(t, err)
+	m.has(string(answer), "400 Bad Request", "needs HTTP/1.1")
 }
 
 // several sends messages in one call, and returns the status and the text of each answer.

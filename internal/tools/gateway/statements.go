@@ -139,6 +139,9 @@ func (g *Gateway) download(w http.ResponseWriter, r *http.Request) {
 
 // askedFor reads the request for a download.
 func (g *Gateway) askedFor(ctx context.Context, file string, r *http.Request) (*statement.Statement, error) {
+	if !r.ProtoAtLeast(1, 1) {
+		return nil, refuse(badField, "A download needs HTTP/1.1 or later, also from a proxy, since HTTP/1.0 cannot tell that it was broken off.")
+	}
 	query, err := parameters(r, "day", "cycle", "exceptions", "from")
 	from, badCursor := cursorIn[client.Cursor]("from", query.Get("from"))
 	if err := cmp.Or(err, badCursor); err != nil {
