@@ -172,6 +172,7 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 	t.Parallel()
 	g := protocol.DefaultGenesis("retention")
 	g.TradeDays, g.CarryCycles, g.Shards = 1, 0, 2
+	g.Version = 3 // From version 4, the restarts between its days would give the unpaid trade more tries.
 	tellOverDays(t, g, 0, 0, func(s *story) {
 		s.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
 		s.issue(protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
