@@ -479,3 +479,39 @@ The tests of unread responses give their scheduler so many cores that no call wa
 [A rebuilt node is ready before it has the archived days](../126-recovery-and-old-days.md). The ten tests of the opposite rule, in `replica/unfetched_test.go` and `unrepaired_test.go`, are replaced by the two in `olddays_test.go`.
 The tests of `may-destroy`, of `status` and of the alert are as they were. The simulation's last export is now a daily one, and is audited twice. None of this has had a second reader.
 `TestOldDatesAreForgottenAndStillAudited` is pinned to version 3: under version 4 its unpaid trade was still carried in cycle 8. `TestNothingActsTwiceAfterOldDaysAreDeletedOrABackupIsRestored` forgets and archives under version 4, without a failing trade.
+
+## The reading of finality, repos and closing states
+
+A model that wrote none of it read every test and judge that was changed from 1ac4d928 to b58654cd, but not the benchmarks. It is the second reader of the paragraphs above that begin with version 4's tree.
+Its own repairs only add demands, and nobody else has read them.
+
+| change | as strict? |
+| --- | --- |
+| Six tests of waits are pinned to version 3 | Yes. Three had no twin in version 4: the two of a trade that is saved before an overdue cut, and the slow backlog. They have now, in `reprieve_test.go`. |
+| Two of the audit's histories are pinned | Yes, but neither had a twin. The outage in a commit's block now runs on both versions, and a dated trade meets an outage to the end of its day under version 4. |
+| `TestTheCutOfALastTryWaitsForTheTimeThatIsOwed` | Yes. It runs on both versions. |
+| The third attempt's last try is pinned | Yes. **It has no twin:** under version 4 its kills would make that try no last one. Its first try runs on version 4, and `TestWordOfAnOutageAbortsOnlyAnAttemptThatWouldReject` has the last, with no kills. |
+| The deaf replica is pinned | Yes. **It has no twin on real processes,** though version 4 still calls for a receipt of over 6 MB, or with a false fragment. That call is the same code, and `fragments_test.go` shows that it is made. |
+| The story of forgotten dates is pinned | Yes. **It has no twin.** Under version 4 the many days forget trades, and `days_test.go` rebuilds nodes with their archives. |
+| `korvane check` counts the extra try | **No.** It let any number of disturbed cycles pass as no try. It now allows a trade four. It still takes the service's word that a cycle was disturbed, which only the independent judge checks. |
+| The independent judge, the many days, `timelyFrom` and the defaulter's backlog count it | Yes. The first two count exactly, and the judge's rule for aborts is stricter. |
+| Dusk expects a revocation to win only after an outage of 10 s | **No, as the rule is not.** A revocation from any outage was to beat the backlog, and a blip was to delay no cycle. Below 10 s both cannot hold, and the blip was chosen. Nor is the hold kept to a missed cycle: 10 s of absence bring it. The rulebook was true, but did not say what a shorter absence costs, and the changelog still had the old rule. Both say it now. |
+| `TestPulsesTellOfALogThatStandsStill` lost the end of its longest line | **No.** What was cut off is what changed: a fourth stall of a second in a row is taken for load. The line is back, with that answer. |
+| `awaitHeadSaved` reads two slots; `cover_test.go` | As strict, and stricter: a confirmation may now take no time at all. |
+| The fork tests | Stricter. The fork also holds a live trade, and only no answer will do, where any error did. |
+| `readers_test.go` | Yes, under the new rule. The same callers never wait, and what a crowd gets has both bounds. A read may now wait 5 s, not 750 ms. |
+| The tests of unread responses have no ration | Yes, for responses. With the real ration two of them fail, as their calls are still waiting when the test goes on. Nothing tests that a waiting read holds its request's memory, which a league could already fill by sending slowly. |
+| `FuzzRead` exempts sese.020 and sese.030 | **No.** It asked nothing of those. A change must now have a kind and a target, and no side. |
+| The planted last day moved | Yes. It rejects a day late, not a cycle late, but first departs from the rule in the same commit. |
+| The judge's rule for a tree's exceptions | Stricter in version 4, and the same before. |
+| The judge knows repos | Yes for other trades. Every pass of its load now reads repos, so only test/upgrade has a caller that does not. |
+| The judge excuses a thin line's backlog | Yes. The excuse ends with the backlog that the simulator measured, and has its own test. |
+| The ten tests of unfetched days are deleted | The rule was reversed on purpose. What `may-destroy` and `status` say is still tested. |
+| Two alerts are not raised by a fault | They are new, and promtool tests their rules. No test scrapes `korvane_archive_free_bytes`. |
+| The test of deleted days exports before the deletion, not after | **No.** No test now begins an export after a deletion, which the runbook promises. The test backdates even the files that its last closing state needs. By reading, a real file outlasts that state. |
+| Other changes | Yes. They follow new signatures, or add cases. |
+
+`TestAWriteGoesElsewhereAtOnceIfItsNodeIsAwayAndMostAreNot` needed its sound nodes to answer within a second, and now waits for them. `TestReposGoThroughGateways` still needs a repo to open within 20 s of real time.
+
+No test had repos, motions, extra tries, a lack of places, mends and the switch in one history, though a tree that differs at the commit would stop every authority.
+`TestMixedHistoriesWithOutagesAndMendsPass` has. Some 330 seeds found no difference, 100 of them with the switch.
