@@ -145,21 +145,28 @@ func (c *checker) overran(index int) bool {
 	return max(y.appliedMs[titleNet], y.appliedMs[reserve]) > y.cutoffMs+float64(c.cycleMs)
 }
 
-// countTries gives each cycle its firstTry. A cycle that is late or disturbed need not count as a try, and every other does.
+// countTries gives each cycle its firstTry. A late cycle need not count as a try, and nor need an obligation's first few that are disturbed. Every other does.
 func (c *checker) countTries() {
-	var timely []int64
+	var timely []int
 	for i := range c.cycles {
-		if beyond := len(timely) - c.w.CarryCycles; beyond > 0 {
-			c.cycles[i].firstTry = timely[beyond-1] + 1
-		} else {
-			c.cycles[i].firstTry = min(c.base, c.number(i)-int64(c.w.CarryCycles))
+		c.cycles[i].firstTry = min(c.base, c.number(i)-int64(c.w.CarryCycles))
+		tries, reprieves := 0, 0
+		for _, earlier := range slices.Backward(timely) {
+			if commit := c.cycles[earlier].commit; commit != nil && commit.Disturbed && reprieves < maxReprieves {
+				reprieves++
+			} else if tries++; tries > c.w.CarryCycles {
+				c.cycles[i].firstTry = c.number(earlier) + 1
+				break
+			}
 		}
-		disturbed := c.cycles[i].commit != nil && c.cycles[i].commit.Disturbed
-		if !c.overran(i-1) && !c.overran(i) && !disturbed {
-			timely = append(timely, c.number(i))
+		if !c.overran(i-1) && !c.overran(i) {
+			timely = append(timely, i)
 		}
 	}
 }
+
+// maxReprieves is how many cycles that are disturbed and not late may spare one obligation.
+const maxReprieves = 4
 
 // layOutCycles fixes which cycles are followed. Numbers need not start at 1, as the cluster may be older than the
 // replay, and a cycle due by time 0 may have been cut late enough to take in obligations.

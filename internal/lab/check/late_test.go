@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -42,6 +43,20 @@ func TestTheFirstCycleMayBeLateOnlyAfterAFault(t *testing.T) {
 	for _, faults := range []bool{false, true} {
 		if report := checkStory(t, Options{OutsideFaults: faults}, edit{"r/outcomes.csv", "rejected,2", "rejected,3"}); report.Passed != faults {
 			t.Errorf("with faults %v:\n%s", faults, report)
+		}
+	}
+}
+
+func TestOnlyATradesFirstFourDisturbedCyclesNeedNotCount(t *testing.T) {
+	var more strings.Builder
+	for cycle := 4; cycle <= 7; cycle++ {
+		fmt.Fprintf(&more, "%d,1,e%[1]d,commit,0,%[1]d000,commit,%[1]d040,commit,%[1]d041,yes\n", cycle)
+	}
+	for rejectedIn, passes := range map[string]bool{"6": true, "7": false} {
+		report := checkStory(t, Options{}, edit{"r/attempts.csv", "", more.String()}, edit{"r/outcomes.csv", "rejected,2", "rejected," + rejectedIn},
+			edit{"r/attempts.csv", "reserve_ms\n", "reserve_ms,disturbed\n"}, edit{"r/attempts.csv", "commit,2041", "commit,2041,yes"}, edit{"r/attempts.csv", "commit,3041", "commit,3041,yes"})
+		if report.Passed != passes || !passes && !strings.Contains(report.String(), "but rejected only in cycle") {
+			t.Errorf("rejected in cycle %s:\n%s", rejectedIn, report)
 		}
 	}
 }
