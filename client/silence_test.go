@@ -74,6 +74,16 @@ func (w *world) overdueAmong(away ...protocol.NodeID) bool {
 	w.until("the nodes to be found out", func() bool {
 		return !slices.ContainsFunc(away, func(id protocol.NodeID) bool { return !w.seat(id).away(time.Now(), true, 0) })
 	})
+	for i, n := range w.seats(council) { // On a busy host, one that is only slow would count as silent.
+		w.until("the others to respond", func() bool {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			if !n.silentFrom.IsZero() {
+				n.question(time.Now(), 0, 0)
+			}
+			return w.fakes[i].frozen.Load() || n.silentFrom.IsZero()
+		})
+	}
 	now := time.Now()
 	p.voters[away[0]].due = now.Add(time.Hour)
 	p.giveUpOnAbsent(now)

@@ -49,11 +49,12 @@ func (b *beating) told(t Trouble) bool {
 // Each letter is half a second of a log: idle, with an entry that waits, or with new blocks and more that waits.
 func TestPulsesTellOfALogThatStandsStill(t *testing.T) {
 	for log, want := range map[string]string{
-		"iiiiii":     "++++++",
-		"bwbwbwbw":   "++++++++",
-		"iwwbiii":    "++--+++",
-		"iwwwwwwwbi": "++------++",
-		"bwwbwwbww":  "++--+--+-",
+		"iiiiii":       "++++++",
+		"bwbwbwbw":     "++++++++",
+		"iwwbiii":      "++--+++",
+		"iwwwwwwwbi":   "++------++",
+		"bwwbwwbww":    "++--+--+-",
+		"bwwbwwbwwbww": "++--+--+--++", // Three slow blocks in a row are load, and earn patience.
 	} {
 		b := newBeating()
 		var got strings.Builder

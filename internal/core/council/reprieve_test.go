@@ -121,3 +121,38 @@ func TestATradeThatMetAnOutageBeforeTheSwitchIsStillWaitedFor(t *testing.T) {
 	}
 	wantOwed(t, w, council.Span{First: 1, Last: 4})
 }
+
+// The first cut is held into the third cycle's time, in which the trade is sent.
+func TestATradeThatIsSavedBeforeAnOverdueCutHasAllItsTriesAfterTheOutage(t *testing.T) {
+	for _, carries := range []int{0, 3} {
+		w := story.New(t, carry(carries))
+		w.Away(3)
+		o := w.Trade("ada", "bob", "GILT", 1, 10)
+		wantNoWait(t, w, 3+carries)
+		wantStates(t, w, outcome.Carried, o)
+		wantNoWait(t, w, 1)
+		wantStates(t, w, outcome.Rejected, o)
+	}
+}
+
+// The network is so slow that its late cycles count, and each has a trade on its last try.
+func TestABacklogWhoseLateCyclesCountWaitsForNothing(t *testing.T) {
+	w := story.New(t, carry(0))
+	for range 30 {
+		w.Trade("ada", "bob", "GILT", 1, 10)
+		w.Cut()
+	}
+	w.Away(31)
+	for w.Council.Settled() < 40 && !w.Quiet() {
+		w.Cut()
+		w.Exchange()
+	}
+	wantOwed(t, w)
+	wantAttempts(t, w, 23, "shortfall", "commit")
+	story.Want(t, "what that cycle rejects", w.Council.Cycle(23).Rejected, uint64(1))
+	rejected := uint64(0)
+	for cycle := uint64(1); cycle <= 40; cycle++ {
+		rejected += w.Council.Cycle(cycle).Rejected
+	}
+	story.Want(t, "how many are rejected", rejected, 30)
+}

@@ -116,6 +116,77 @@ func TestMixedHistoriesWithDraftsPass(t *testing.T) {
 	}
 }
 
+// A proposal's tree and its commit's are made apart, and every authority would stop if they differed. Here all that bears on them meets:
+// repos, holds, cancellations, motions, extra tries, a lack of places, mends, and the switch from version 3.
+func TestMixedHistoriesWithOutagesAndMendsPass(t *testing.T) {
+	for seed := *firstMixedSeed; seed < *firstMixedSeed+*mixedSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := newMixedHistory(t, seed, func(g *protocol.Genesis) {
+				g.Origin += int64(seed%3) * hourMS
+				g.CarryCycles = int(seed / 4 % 3)
+				if seed%4 >= 2 {
+					g.BookTotal = 4
+				}
+				if seed%5 == 0 {
+					g.Version = 3
+				}
+				if seed%7 < 2 {
+					g.ObligationTotal = 48
+				}
+			})
+			h.kinds, h.repos, h.urgentSides = true, true, true
+			drafts := seed%2 == 0
+			if drafts {
+				h.DraftEveryBook()
+			}
+			h.deposit("ada", protocol.CashName, 20_000)
+			h.deposit("bob", "GILT", 2000)
+			for step := range 60 {
+				h.randomBlock()
+				if step >= 20 && h.Council.Network().ProtocolVersion() == 3 {
+					h.order(h.SwitchEntry(h.Motion(protocol.SetVersion{Version: 4})))
+				}
+				for range h.IntN(6) {
+					h.randomVotes(drafts)
+				}
+				h.randomProgress()
+			}
+			h.finish()
+			story.Want(t, "the version at the end", h.Council.Network().ProtocolVersion(), 4)
+			h.oracle.judgeOutcomes()
+			if report := exportOf(t, h.World).audit(); !report.Passed {
+				t.Fatal(report)
+			}
+		})
+	}
+}
+
+// randomVotes may call for a draft or a mend, and tell of an outage.
+func (h *mixedHistory) randomVotes(drafts bool) {
+	if next := h.Council.NextDraftStep(); drafts && next.Mend.Kind != 0 && h.IntN(2) == 0 {
+		h.order(h.ClockVote(protocol.Mend, next.EarliestMend))
+	} else if drafts && next.Vote.Kind != 0 {
+		h.order(h.ClockVote(protocol.Draft, next.Earliest))
+	}
+	if h.IntN(12) == 0 {
+		h.order(h.ClockVote(protocol.Away, h.Council.Closed()+1+h.Uint64N(2)))
+	}
+	if h.IntN(4) > 0 {
+		h.Exchange()
+	}
+	h.makeUp()
+}
+
+// makeUp ends a cycle's wait for funding, and reports whether there was one.
+func (h *mixedHistory) makeUp() bool {
+	owed, _ := h.Council.Owed()
+	if len(owed) > 0 {
+		h.MakeUp()
+	}
+	return len(owed) > 0
+}
+
 // A mixedHistory is written at random, with few identities, so that rows of every kind meet.
 type mixedHistory struct {
 	*story.World
@@ -480,6 +551,9 @@ func (h *mixedHistory) finish() {
 	for range 400 {
 		cut()
 		h.Run()
+		for h.makeUp() {
+			h.Run()
+		}
 		if !slices.ContainsFunc(h.oracle.saved, h.oracle.open) {
 			return
 		}

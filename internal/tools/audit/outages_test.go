@@ -19,7 +19,13 @@ func passedAudit(t *testing.T, w *story.World) (settled, rejected uint64) {
 
 // Late cycles spare the trade until its outage is long past. Word of another comes in the block that rejects it.
 func TestAHistoryWithANewOutageInTheBlockOfACommitPasses(t *testing.T) {
-	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 }, versionThree)
+	for _, version := range []int{3, 4} {
+		hearOfAnOutageInACommit(t, version)
+	}
+}
+
+func hearOfAnOutageInACommit(t *testing.T, version int) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles, g.Version = 0, version })
 	w.Trade("ada", "bob", "GILT", 1, 10)
 	w.Away(1)
 	w.Cut()
@@ -33,7 +39,29 @@ func TestAHistoryWithANewOutageInTheBlockOfACommitPasses(t *testing.T) {
 	w.Block(protocol.Council, w.ClockVote(protocol.Away, 5), w.Entry(receipts[len(receipts)-1]))
 	w.Run()
 	_, rejected := passedAudit(t, w)
+	if version >= 4 { // That word takes back the rejection, and the two cycles that it covers are no tries.
+		story.Want(t, "rejected so far", rejected, 0)
+		settleCycles(w, 2)
+		_, rejected = passedAudit(t, w)
+	}
 	story.Want(t, "rejected", rejected, 1)
+}
+
+// A trade with a last day has no extra try, so the day's last cycle still waits for it.
+func TestAHistoryWithADatedTradeAndAnOutageToTheEndOfADayPasses(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS = time.Hour.Milliseconds() })
+	w.Deposit("ada", protocol.CashName, 10)
+	w.DatedTrade(protocol.Timing{LastDay: w.Today()}, "ada", "bob", "BUND", 1, 10)
+	w.Away(11)
+	for range 11 {
+		w.Settle()
+	}
+	passedAudit(t, w)
+	w.Deposit("bob", "BUND", 1)
+	w.MakeUp()
+	w.Run()
+	settled, _ := passedAudit(t, w)
+	story.Want(t, "settled", settled, 1)
 }
 
 // The service is away in every cycle. A total of 16 has places for only some of the trades, and the others wait for funding.

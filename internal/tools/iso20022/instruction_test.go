@@ -265,6 +265,9 @@ func FuzzRead(f *testing.F) {
 		if err == nil && got.Change.Target == "" && (reader.Network.CheckOneSided(&got.Side) != protocol.OK || got.Side.Name(got.Side.Side.From) != reader.Member) {
 			t.Errorf("it is read as %+v", got.Side)
 		}
+		if err == nil && got.Change != (Change{}) && (got.Change.Kind == "" || got.Change.Target == "" || got.Side != protocol.Obligation{}) {
+			t.Errorf("it is read as the change %+v, with the side %+v", got.Change, got.Side)
+		}
 	})
 }
 
