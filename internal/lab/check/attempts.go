@@ -154,7 +154,10 @@ func (c *checker) countTries() {
 		for _, earlier := range slices.Backward(timely) {
 			if commit := c.cycles[earlier].commit; commit != nil && commit.Disturbed && reprieves < maxReprieves {
 				reprieves++
-			} else if tries++; tries > c.w.CarryCycles {
+			} else {
+				tries++
+			}
+			if tries > c.w.CarryCycles {
 				c.cycles[i].firstTry = c.number(earlier) + 1
 				break
 			}
