@@ -492,7 +492,7 @@ Its own repairs only add demands, and nobody else has read them.
 | `TestTheCutOfALastTryWaitsForTheTimeThatIsOwed` | Yes. It runs on both versions. |
 | The third attempt's last try is pinned | Yes. **It has no twin:** under version 4 its kills would make that try no last one. Its first try runs on version 4, and `TestWordOfAnOutageAbortsOnlyAnAttemptThatWouldReject` has the last, with no kills. |
 | The deaf replica is pinned | Yes. **It has no twin on real processes,** though version 4 still calls for a receipt of over 6 MB, or with a false fragment. That call is the same code, and `fragments_test.go` shows that it is made. |
-| The story of forgotten dates is pinned | Yes. **It has no twin.** Under version 4 the many days forget trades, and `days_test.go` rebuilds nodes with their archives. |
+| The story of forgotten dates is pinned | Yes, but it had no twin. It now runs on both, with four more days for the extra tries. |
 | `korvane check` counts the extra try | **No.** It let any number of disturbed cycles pass as no try. It now allows a trade four. It still takes the service's word that a cycle was disturbed, which only the independent judge checks. |
 | The independent judge, the many days, `timelyFrom` and the defaulter's backlog count it | Yes. The first two count exactly, and the judge's rule for aborts is stricter. |
 | Dusk expects a revocation to win only after an outage of 10 s | **No, as the rule is not.** A revocation from any outage was to beat the backlog, and a blip was to delay no cycle. Below 10 s both cannot hold, and the blip was chosen. Nor is the hold kept to a missed cycle: 10 s of absence bring it. The rulebook was true, but did not say what a shorter absence costs, and the changelog still had the old rule. Both say it now. |

@@ -170,9 +170,16 @@ func (s *story) awaitState(o protocol.Obligation, state client.State) {
 // TestOldDatesAreForgottenAndStillAudited follows two trades from their day to the archive folder.
 func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 	t.Parallel()
+	t.Run("in version 3", func(t *testing.T) { forgetOldDates(t, 3, 0) })
+	t.Run("in version 4", func(t *testing.T) { forgetOldDates(t, 4, protocol.MaxReprieves) })
+}
+
+// forgetOldDates allows for so many extra tries, which the restarts between the days give the unpaid trade.
+func forgetOldDates(t *testing.T, version int, extra uint64) {
+	t.Parallel()
 	g := protocol.DefaultGenesis("retention")
 	g.TradeDays, g.CarryCycles, g.Shards = 1, 0, 2
-	g.Version = 3 // From version 4, the restarts between its days would give the unpaid trade more tries.
+	g.Version = version
 	tellOverDays(t, g, 0, 0, func(s *story) {
 		s.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
 		s.issue(protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
@@ -194,19 +201,23 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 				s.wantAnswer(o, protocol.Answer{Reason: protocol.Forgotten}, client.Forgotten)
 			}
 		}
-		s.skipTo(6)
-		s.skipTo(8)
+		for cycle := range 1 + extra {
+			s.skipTo(6 + cycle)
+		}
+		s.skipTo(8 + extra)
 		forgotten()
 		s.prune()
-		s.skipTo(16)
-		fresh := s.trade("fresh", s.Network.Day(17), 10)
-		s.wantAnswer(fresh, protocol.Answer{Cycle: 17}, client.Pending)
+		s.skipTo(16 + extra)
+		fresh := s.trade("fresh", s.Network.Day(17+extra), 10)
+		s.wantAnswer(fresh, protocol.Answer{Cycle: 17 + extra}, client.Pending)
 		s.prune()
 		s.await("history to move to every archive folder", func() bool {
 			return !slices.ContainsFunc(everyone, func(id protocol.NodeID) bool { return s.logged(id, "moved history") == 0 })
 		})
 		s.await("the indexes of old days to be removed", func() bool {
-			old := func(folder string) bool { return filepath.Base(folder) < fmt.Sprintf("day-%d", s.Network.Day(14)) }
+			old := func(folder string) bool {
+				return filepath.Base(folder) < fmt.Sprintf("day-%d", s.Network.Day(14+extra))
+			}
 			return !slices.ContainsFunc(everyone, func(id protocol.NodeID) bool { return slices.ContainsFunc(s.files(id, "*/index/day-*"), old) })
 		})
 
@@ -224,12 +235,12 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 		}
 		s.start(others...)
 		forgotten()
-		s.wantAnswer(fresh, protocol.Answer{Cycle: 17}, client.Pending)
-		s.skipTo(17)
+		s.wantAnswer(fresh, protocol.Answer{Cycle: 17 + extra}, client.Pending)
+		s.skipTo(17 + extra)
 		s.awaitState(fresh, client.Settled)
 
 		var outcomes []string
-		for page, err := range s.as(paid.Buyer).Outcomes(s.ctx, client.Cursor{}, 8) {
+		for page, err := range s.as(paid.Buyer).Outcomes(s.ctx, client.Cursor{}, 8+extra) {
 			s.must(err)
 			for _, o := range page.Outcomes {
 				if o.Final() {
@@ -253,7 +264,7 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 		if s.must(err); cycle.Attempts[len(cycle.Attempts)-1].Certificate == nil {
 			s.failf("the first cycle has no certificate")
 		}
-		if f := s.audited(); f.Saved != 3 || f.Settled != 2 || f.Rejected != 1 || f.Cycles != 17 {
+		if f := s.audited(); f.Saved != 3 || f.Settled != 2 || f.Rejected != 1 || f.Cycles != 17+extra {
 			s.failf("the audit found %+v", f)
 		}
 	})
