@@ -43,7 +43,7 @@ func (f *fitting) contest() (complete bool) {
 		count = f.size
 	} else if count > f.mostContested() {
 		if count/mostOverflow >= f.mostContested() {
-			f.hurried = f.awaited()
+			f.hurried = f.pressed()
 			return false
 		}
 		complete = false
@@ -79,8 +79,8 @@ func (f *fitting) contest() (complete bool) {
 		Priced:    f.priceable(),
 		Funds:     level,
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
-		Steps:     f.searchSteps(searchSteps),
-		Prompt:    f.awaited(),
+		Steps:     f.searchSteps(),
+		Prompt:    f.pressed(),
 		Crowded:   crowded,
 		Others:    f.size - count,
 		Purchases: purchases,
@@ -97,7 +97,7 @@ func (f *fitting) contest() (complete bool) {
 	f.steps += fit.Steps + int64(count)
 	f.adopt(fit, positions)
 	f.searched = true
-	f.hurried = f.hurried || f.awaited() && (fit.Steps >= promptSearchSteps || !complete)
+	f.hurried = f.hurried || f.pressed() && (fit.Steps >= promptSearchSteps || !complete)
 	f.finished = f.priceable() && crowded && fit.Finished
 	return complete
 }

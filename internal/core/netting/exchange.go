@@ -55,7 +55,7 @@ func (r *waitingRoom) exchange() {
 				q.used += x.cost() - before
 			}
 			switch {
-			case x.hasSpent(q, ownShare):
+			case q.used > ownShare*int64(x.looked+1):
 				q.changed = true // That keeps it off the list from now on.
 				x.spent = append(x.spent, index)
 			case q.changed:
@@ -90,9 +90,6 @@ func (r *waitingRoom) exchange() {
 // exchangeSteps returns the step at which the accounts' shared steps end, and how many each then has for each of its debits.
 func (r *waitingRoom) exchangeSteps() (limit, ownShare int64) {
 	limit = r.steps + r.sharedExchangeSteps()
-	if r.awaited() && !r.Thrifty {
-		return limit, min(pricedOwnShare, promptOwnSteps/int64(max(1, r.size)))
-	}
 	if r.Priced && r.length <= r.limits.Contested {
 		return limit, r.partOf(pricedOwnShare)
 	}
@@ -101,11 +98,6 @@ func (r *waitingRoom) exchangeSteps() (limit, ownShare int64) {
 
 func (r *waitingRoom) sharedExchangeSteps() int64 {
 	return min(exchangeShare*int64(r.size)+exchangeSpare, r.partOf(cmp.Or(r.limits.Exchanges, maxExchangeSteps)))
-}
-
-// hasSpent reports whether the account that has just been examined has used up its own steps.
-func (x *examiner) hasSpent(q *queue, ownShare int64) bool {
-	return q.used > ownShare*int64(x.looked+1) || x.awaited() && q.used > promptAccountSteps
 }
 
 // examineAll shares some queues among the cores.
@@ -303,9 +295,6 @@ func (x *examiner) examine(q *queue) (contested bool) {
 	}
 	if x.Thrifty {
 		x.share = min(x.share, thriftyPairs)
-	}
-	if x.awaited() {
-		x.share = min(x.share, promptPairs)
 	}
 	pairsBefore := len(x.pairs)
 	firstCarried := sort.Search(len(x.waiting), func(i int) bool { return int(x.waiting[i].position) < x.carried })

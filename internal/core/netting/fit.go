@@ -41,6 +41,8 @@ type fitting struct {
 	// unwound has the deliveries that were left out there.
 	tied    []bool
 	unwound bitmap
+	// wastes is by asset, and counts only where that is tied (doubt.go).
+	wastes []int64
 	// deferred has each peel worker's list of cash, which is all zeros between peels. Fresh memory would be a sixth of a small repair.
 	deferred [2][lanes][]Sum
 	// touched is nil except in a draft.
@@ -78,6 +80,7 @@ func (b largeBook) fit(request Request) Fit {
 	fit.Panic = f.panics
 	fit.Legs, fit.Wanting = f.movements()
 	fit.Spenders = f.spenders()
+	fit.Doubtful = f.doubtful()
 	fit.Steps = f.steps + 2*int64(b.count)
 	return fit
 }

@@ -18,19 +18,24 @@ const (
 	leastKnot = 16
 	// A small book is fitted as a large one if knots have leastKnotted of its obligations, and a part in knottedPart.
 	leastKnotted, knottedPart = 1 << 11, 8
+	// But the search is quick enough for any book of up to a part in quickPart of Limits.Small.
+	quickPart = 4
 	// Only knots with leastSellers count for that, or two members could choose how everybody's book is fitted.
 	leastSellers = 8
 	// A repair unties knots of at most knotRows deliveries, and knotFactor more for each obligation that is new to it. No fit unties over mostKnotRows.
 	knotRows     = 1 << 20
 	knotFactor   = 4
 	mostKnotRows = 1 << 23
+	// No knot is untied if members lack a part in dryPart of the book's value in cash. Each counts for at most a part in dryMemberPart.
+	dryPart, dryMemberPart = 50, 200
 )
 
 // A knot is a security, and the choice that package unwind has made in it.
 type knot struct {
 	*unwind.Knot
-	id   protocol.Asset
-	held []int64 // by the account's index
+	id    protocol.Asset
+	held  []int64 // by the account's index
+	waste int64
 }
 
 func (f *fitting) isTied(o *Obligation) bool {
@@ -47,11 +52,13 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 	parallel.GuardedEach(len(knots), func(i int) {
 		f.heedStop()
 		knots[i].Knot = unwind.Untie(f.deliveriesIn(knots[i].id), knots[i].held)
+		knots[i].waste = wasteIn(knots[i].Deliveries, knots[i].held)
 	})
 	f.searched = true // The accounts' chains no longer end with what is out.
 	var e entry
 	for _, k := range knots {
 		f.tied[k.id] = true
+		f.wastes[k.id] = k.waste
 		f.steps += k.Steps
 		security := &f.assets[k.id]
 		for i := range k.Deliveries {
@@ -93,6 +100,10 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 	if !f.unties() {
 		return nil
 	}
+	if f.dry() {
+		clear(f.tied)
+		return nil
+	}
 	seen := newBitmap(len(f.assets))
 	suspect := func(id protocol.Asset) {
 		if f.assets[id].deliveries >= f.limits.leastKnot() && id != protocol.Cash && !seen.has(uint32(id)) {
@@ -101,6 +112,7 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 		}
 	}
 	f.tied = extended(f.tied, len(f.assets))
+	f.wastes = extended(f.wastes, len(f.assets))
 	f.unwound = f.unwound.grown(f.length)
 	for _, a := range short {
 		suspect(a.name.Asset())
@@ -128,6 +140,19 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 		}
 	}
 	return knots
+}
+
+// dry reports whether many members lack much cash. Package unwind knows nothing of cash or of age, and more would then be lost in the end.
+func (f *fitting) dry() bool {
+	value, lack := f.value.Capped(), int64(0)
+	for member, cash := range f.assets[protocol.Cash].accounts {
+		level := cash.net.Plus(f.Funds.Of(protocol.AccountOf(protocol.Member(member), protocol.Cash)))
+		lack -= max(min(0, level.Capped()), -value/dryMemberPart)
+		if lack > value/dryPart {
+			return true
+		}
+	}
+	return false
 }
 
 // leastKnot is lower in a network that nets every book as a large one.

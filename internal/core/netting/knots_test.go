@@ -11,15 +11,23 @@ import (
 )
 
 // ringMarket returns rings and chains through accounts that hold next to nothing. A link in missing is not there, and cash has a percentage of its need.
-func ringMarket(dice *rand.Rand, rows, members, securities, missing int, cashPercent int64) market {
+// The higher the skew, the more of the trades a few members have.
+func ringMarket(dice *rand.Rand, skew, rows, members, securities, missing int, cashPercent int64) market {
 	m, net := market{held: map[protocol.Account]int64{}}, levels{}
+	member := func() protocol.Member {
+		n := members
+		for range skew {
+			n = 1 + dice.IntN(n)
+		}
+		return protocol.Member(n - 1)
+	}
 	for len(m.due) < rows {
 		o := Obligation{Security: protocol.Asset(1 + dice.IntN(securities)), Quantity: 1 + dice.Int64N(1+dice.Int64N(40))}
-		first := protocol.Member(dice.IntN(1 + dice.IntN(1+dice.IntN(members))))
+		first := member()
 		o.Buyer = first
 		for left := 2 + dice.IntN(6); left > 0; left-- {
 			o.Seller = o.Buyer
-			o.Buyer = protocol.Member(dice.IntN(1 + dice.IntN(1+dice.IntN(members))))
+			o.Buyer = member()
 			if left == 1 {
 				o.Buyer = first
 			}
@@ -48,7 +56,7 @@ func TestKnotsKeepEveryPromise(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			dice := func(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }
 			d := dice(0)
-			m := ringMarket(d, 2+d.IntN(700), 3+d.IntN(30), 1+d.IntN(4), 2+d.IntN(30), []int64{0, 90, 100, 1e5}[d.IntN(4)])
+			m := ringMarket(d, 3, 2+d.IntN(700), 3+d.IntN(30), 1+d.IntN(4), 2+d.IntN(30), []int64{0, 90, 100, 1e5}[d.IntN(4)])
 			m.carried = d.IntN(len(m.due)) * d.IntN(2)
 			for position := range uint32(len(m.due)) {
 				if d.IntN(60) == 0 {
@@ -64,21 +72,61 @@ func TestKnotsKeepEveryPromise(t *testing.T) {
 	}
 }
 
-// Such small lots suit the search best, so here it still settles 0.7 points more.
-func TestOpenRingsTakeFewStepsAndLoseLittleMore(t *testing.T) {
-	m := ringMarket(rand.New(rand.NewPCG(1, 0)), 20_000, 200, 8, 10, 1e8)
-	m.struck = []uint32{7, 5000}
-	for _, small := range []int{1000, DefaultLimits().Small} {
+func deepRequest(m market, prompt bool) Request {
+	request := m.request(ByObligation)
+	request.Priced, request.Fairer, request.Bounded, request.Effort, request.Prompt = true, true, true, search.Deep, prompt
+	return request
+}
+
+// The knots alone lose 2.7 points more than version 3 in the flatter market, and 0.7 in the other.
+func TestOpenRingsSettleNoLess(t *testing.T) {
+	for _, skew := range []int{2, 3} {
+		m := ringMarket(rand.New(rand.NewPCG(1, 0)), skew, 20_000, 200, 8, 10, 1e8)
+		m.struck = []uint32{7, 5000}
+		for _, small := range []int{1000, 30_000, DefaultLimits().Small} {
+			t.Run(fmt.Sprintf("skew %d, small up to %d", skew, small), func(t *testing.T) {
+				t.Parallel()
+				limits := DefaultLimits()
+				limits.Small = small
+				book := m.open(limits)
+				before, now := book.Fit(deepRequest(m, false)), book.Fit(deepRequest(m, true))
+				m.checkFair(t, book, now)
+				if before.Lost.Less(now.Lost) || len(now.Spenders) > 0 || now.Unsearched {
+					t.Errorf("version 4 loses %v and names %v, and version 3 loses %v", now.Lost, now.Spenders, before.Lost)
+				}
+			})
+		}
+	}
+}
+
+func TestOpenRingsInAnOrdinaryMarketTakeFewStepsAndLoseUnderHalfAPointMore(t *testing.T) {
+	m := ringMarket(rand.New(rand.NewPCG(1, 0)), 3, 20_000, 200, 8, 10, 1e8)
+	rings := m.open(DefaultLimits())
+	searched := rings.Fit(deepRequest(m, false))
+	for range 40_000 {
+		m.due = append(m.due, Obligation{Buyer: 200, Seller: 201, Security: 9, Quantity: 10, Cash: 1000})
+	}
+	m.held[protocol.AccountOf(200, protocol.Cash)] = 40_000 * 1000
+	m.held[protocol.AccountOf(201, 9)] = 40_000 * 10
+	for _, small := range []int{1000, 100_000} {
 		limits := DefaultLimits()
 		limits.Small = small
-		book, request := m.open(limits), m.request(ByObligation)
-		request.Priced, request.Fairer, request.Bounded, request.Effort = true, true, true, search.Deep
-		before := book.Fit(request)
-		request.Prompt = true
-		now := book.Fit(request)
+		book := m.open(limits)
+		now := book.Fit(deepRequest(m, true))
 		m.checkFair(t, book, now)
-		if now.Steps > before.Steps/3 || before.Lost.Plus(book.Value().Capped()/100).Less(now.Lost) || len(now.Spenders) > 0 || now.Unsearched {
-			t.Errorf("version 4 loses %v in %d steps, and version 3 loses %v in %d", now.Lost, now.Steps, before.Lost, before.Steps)
+		if now.Steps > searched.Steps/3 || searched.Lost.Plus(book.Value().Capped()/200).Less(now.Lost) || len(now.Spenders) > 0 || now.Unsearched {
+			t.Errorf("version 4 loses %v in %d steps, and the search of the rings alone %v in %d", now.Lost, now.Steps, searched.Lost, searched.Steps)
+		}
+	}
+}
+
+func TestNoKnotIsUntiedWhereManyMembersLackCash(t *testing.T) {
+	for _, cashPercent := range []int64{0, 1e8} {
+		m := ringMarket(rand.New(rand.NewPCG(1, 0)), 1, 2000, 200, 8, 10, cashPercent)
+		f := newFitting(m.open(Limits{}).large, deepRequest(m, true))
+		short, _ := f.stand()
+		if knots := f.findKnots(short, nil, knotRows); (len(knots) > 0) != (cashPercent > 0) {
+			t.Errorf("with %d%% of the cash that is needed, %d knots are untied", cashPercent, len(knots))
 		}
 	}
 }

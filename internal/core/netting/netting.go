@@ -64,7 +64,7 @@ type Request struct {
 	FromDraft bool
 	// Thrifty is for the later attempts of a cycle that is [Book.Costly].
 	Thrifty bool
-	// Prompt chooses as version 4 does. All that a cut-off may have to wait for then has few steps (prompt.go).
+	// Prompt chooses as version 4 does. It unties knots (knots.go), and searches less while a cut-off waits for a book of millions (prompt.go).
 	Prompt bool
 	// Stop, unless it is nil, ends a whole draft early once it is set. The caller must then call [Tally.AbandonDraft].
 	Stop *atomic.Bool
@@ -151,11 +151,28 @@ func (b Book) Budget() int64 {
 }
 
 // Fit leaves out obligations by the rule until no account is short.
-func (b Book) Fit(request Request) (fit Fit) {
+func (b Book) Fit(request Request) Fit {
+	fit := b.choose(request)
+	if request.Rule != ByObligation {
+		return fit
+	}
+	if fit.Doubtful {
+		fit = b.betterWithoutKnots(fit, request)
+	}
+	if fit.Unsearched {
+		panics := fit.Panic
+		fit = b.fitWithoutSearch(request)
+		fit.Panic = panics
+	}
+	return b.putBackTheForgotten(b.makeFair(fit, request), request.Funds)
+}
+
+// choose makes the first choice, in the way that suits the book's size.
+func (b Book) choose(request Request) (fit Fit) {
 	switch {
 	case request.WithoutSearch && request.Rule == ByObligation:
 		fit.Unsearched = true
-	case b.small != nil && b.small.knotted(request):
+	case b.small != nil && b.small.Len() > b.tally.limits.Small/quickPart && b.small.knotted(request):
 		limits := b.tally.limits
 		limits.Small = leastKnot
 		fit = b.enlarged(limits).fit(request)
@@ -167,15 +184,7 @@ func (b Book) Fit(request Request) (fit Fit) {
 		b.large.repaired = nil // No later attempt asks for it.
 		fit = b.large.fit(request)
 	}
-	if request.Rule != ByObligation {
-		return fit
-	}
-	if fit.Unsearched {
-		panics := fit.Panic
-		fit = b.fitWithoutSearch(request)
-		fit.Panic = panics
-	}
-	return b.putBackTheForgotten(b.makeFair(fit, request), request.Funds)
+	return fit
 }
 
 // Limits says how many obligations package search is given, and how long the rest may take. All authorities must use the same.

@@ -17,36 +17,32 @@ func (r *Request) heedStop() {
 	}
 }
 
-// A cut-off waits for a repair, and for a fit that has no draft to begin from. From version 4 every stage of those has a fixed number of steps,
-// or so few for each obligation that the fullest book takes seconds. A whole draft has all that version 3 had. journal/111-prompt-netting.md has the times.
+// A cut-off waits for a repair, and for a fit that has no draft to begin from. From version 4 those search less in a book of millions.
+// The exchanges keep all their steps, since with fewer they name honest dealers. journal/111-prompt-netting.md has the times.
 const (
 	// promptSearchSteps is when the search stops improving its choice, and promptContested the most obligations that it is given.
 	promptSearchSteps = 1 << 26
 	promptContested   = 1 << 22
-	// The exchanges by age and for urgent obligations have a part in promptDivisor of their steps.
-	promptDivisor = 4
-	// promptOwnSteps is what all accounts together have of their own for the exchanges by age.
-	promptOwnSteps = 1 << 28
-	// One core examines an account. So it has at most promptAccountSteps of those, and weighs at most promptPairs in a round.
-	promptAccountSteps = 1 << 25
-	promptPairs        = 1 << 22
 )
 
-// awaited reports whether a cut-off may be waiting for the work.
-func (r *Request) awaited() bool { return r.Prompt && !r.leisurely }
+// affordsFullSearch reports whether version 3's search of all the book would take only seconds. Value then comes before speed.
+func (b largeBook) affordsFullSearch() bool { return b.length <= b.limits.Crowded/2 }
+
+// pressed reports whether the search is cut short because a cut-off may be waiting for it.
+func (f *fitting) pressed() bool { return f.Prompt && !f.leisurely && !f.affordsFullSearch() }
 
 // mostContested returns how many opened obligations the search may be given.
 func (f *fitting) mostContested() int {
-	if f.awaited() {
+	if f.pressed() {
 		return min(f.limits.Contested, promptContested)
 	}
 	return f.limits.Contested
 }
 
-// searchSteps returns when the search stops improving its choice, or zero if it may go on.
-func (r *Request) searchSteps(otherwise int64) int64 {
-	if r.awaited() {
+// searchSteps returns when the search stops improving its choice.
+func (f *fitting) searchSteps() int64 {
+	if f.pressed() {
 		return promptSearchSteps
 	}
-	return otherwise
+	return searchSteps
 }

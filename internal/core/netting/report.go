@@ -36,6 +36,7 @@ func (d *draft) describe() Fit {
 	fit.Legs = d.moves.give()
 	fit.Wanting = d.wanted.give()
 	fit.Steps = d.steps
+	fit.Doubtful = d.doubtful()
 	for member, cash := range d.assets[protocol.Cash].accounts {
 		// All that a member signed may have been struck since it spent its share.
 		if d.spent[member] && (cash.net != Sum{} || cash.outflow != Sum{}) {

@@ -49,8 +49,6 @@ func (b *smallBook) fit(request Request) Fit {
 		Pledges:  request.Fairer,
 		Pressing: b.unstruck(request.Pressing),
 		Marks:    b.marks,
-		Steps:    request.searchSteps(0),
-		Prompt:   request.awaited(),
 		Funds:    func(a protocol.Account) Sum { return search.SumOf(request.Funds.Of(a)) },
 	})
 	// The search does not count the struck obligations, which have positions too.

@@ -23,16 +23,8 @@ func (r *Request) partOf(steps int64) int64 {
 	if r.Thrifty {
 		return steps / thriftDivisor
 	}
-	if r.awaited() {
-		return steps / promptDivisor
-	}
 	return steps
 }
 
 // claimPasses returns after how many a seller whose claim would still stand is named as a spender.
-func (r *Request) claimPasses() int {
-	if r.Thrifty {
-		return 1
-	}
-	return maxClaimPasses
-}
+func (r *Request) claimPasses() int { return int(max(1, r.partOf(maxClaimPasses))) }

@@ -130,7 +130,7 @@ func (d *draft) exchangeWhereChanged() {
 				q.used += x.cost() - before
 			}
 			switch {
-			case x.hasSpent(q, ownShare):
+			case q.used > ownShare*int64(x.looked+1):
 				q.changed = true // That keeps it off the list from now on.
 				x.spent = append(x.spent, index)
 			case len(x.pairs) > pairs:

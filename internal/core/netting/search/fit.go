@@ -118,6 +118,8 @@ type Fit struct {
 	Mended bool
 	// Panic describes the search's panics for a log. It alone may differ from one host to another.
 	Panic string
+	// Doubtful is the caller's to set. It says that a shortcut may have cost much value.
+	Doubtful bool
 }
 
 // A Shortfall says why an obligation was left out.
