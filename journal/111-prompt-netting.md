@@ -33,9 +33,9 @@ Fifteen processes on four cores played three cycles of 450,000 with an auction. 
 
 ## The caps
 
-Repairs and attempts have these limits. A whole draft keeps those of version 3.
+Repairs and attempts were given these limits. A whole draft keeps those of version 3. **Only the first three remain, and only above 2.1 million obligations:** the others named an honest dealer ([112](112-knots.md#winning-the-value-back)).
 
-| stage | version 3 | now |
+| stage | version 3 | capped |
 | --- | --- | --- |
 | the search stops improving | 2^29 steps, and never in a small book | 2^26 |
 | its drain | 2^26 | 2^25 |
@@ -59,6 +59,7 @@ These are single runs of three cycles of 3 million, with two drafts, on four cor
 ## What is left
 
 Ten seconds for every book is **not reached**. These are single first attempts of `BenchmarkSlowestBooks` without a draft, two at a time on four cores. Version 3's are from its known issues, on other busy hosts. Books of 13 and 29 million were not run.
+These times are with all the caps, and were not measured again without those on exchanges. Expect them to be nearer version 3's.
 
 | book | obligations | seconds | of processor | version 3's | where they go |
 | --- | --- | --- | --- | --- | --- |

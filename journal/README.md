@@ -127,8 +127,8 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [110 The ground of version 4](110-the-ground-of-version-4.md) | Pin old netting by digests, list excuses in the audit, and probe for outdated peers | Keep each search for ever; a mark in the handshake | The digests run 94% of netting. | 889bd1e9 |
 | [113 Failures off the path](113-failures-off-the-path.md) | List an open trade in the tree only in its first cycle and its last, and record only the side that each exclusion blames | A bitmap, and a tree that is attested after the commit | The path at 30 million fell from 452 ms to 240, and proofs keep their format. | 9e8596e1 |
 | [114 Long locks and the conclusion](114-long-locks-and-the-conclusion.md) | Send a long lock as fragments of an erasure code, and conclude on all cores | Stages at every mend; a vote that concludes the cycle | A long lock is ordered in 56 ms, against 106. The next block still waits for the conclusion. | d3642fa3 |
-| [111 Prompt netting](111-prompt-netting.md) | Mends by vote up to the cut, whole drafts that the cut abandons, and caps on what it waits for | Marks by rows alone; a second copy of the draft (both reasoned) | A cut waits for at most one repair. Hostile books still take over 10 s. | |
-| [112 Knots](112-knots.md) | Divide each quantity into rings and shortest paths, and let dealers net the rest | Paths alone; five cures for the last points of value | A million with an auction: 6.6 s to 0.15 s, and 3 points more settle | |
+| [111 Prompt netting](111-prompt-netting.md) | Mends by vote up to the cut, whole drafts that the cut abandons, and a cap on the search that it waits for | Marks by rows alone; a second copy of the draft (both reasoned) | A cut waits for at most one repair. Hostile books still take over 10 s. | |
+| [112 Knots](112-knots.md) | Divide each quantity into rings and shortest paths, and let dealers net the rest | Paths alone; five cures for the last points of value; knots with no second fit | A million with an auction: 6.6 s to 0.15 s, and 3 points more settle | |
 | [115 One spelling, and columns](115-columns.md) | Spell each row once, read plain rows into arrays, and keep every signed byte | Signing numbered rows, with one leaf for a bundle's answer | Checking and saving a venue's row fell from 1.07 to 0.48 µs |
 | [116 A long day](116-a-long-day.md) | One filter in memory over a day's index; the default shards follow the total | A flat table; larger filters; huge pages | A row's cost hardly grows with the day |
 | [113 Failures off the path](113-failures-off-the-path.md) | List an open trade in the tree only in its first cycle and its last, and record only the side that each exclusion blames | A bitmap, and a tree that is attested after the commit | Proofs keep their format. | |

@@ -30,7 +30,7 @@ It was taken back.
 
 A pair's excess could take turns, even in a book that has room. But the market's own largest pair is far over the test's bound, and all its trades must be tried in one cycle. So only weights could tell the two apart before a first try.
 
-Version 4 abandons a late draft, and [caps the stages](../111-prompt-netting.md#the-caps) that a cut-off waits for. That shortens these times, and does not bring them down to 10 s.
+Version 4 abandons a late draft, and [caps the search](../111-prompt-netting.md#the-caps) that a cut-off waits for. The exchanges have version 3's steps, so expect most of these times.
 
 ## Tests
 

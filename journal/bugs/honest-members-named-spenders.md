@@ -36,7 +36,7 @@ These are single attempts at full size, with 600 honest members, cash at half of
 | 29 million | [thrifty](../98-bounding-a-cycle.md#time) | 547 | 35 |
 
 So in the fullest book this bug and [the five minutes](five-minutes-not-bounded.md) pull against each other, and more steps cure neither. At any size a hostile pair could draw most of that larger reserve, so it was not kept. If every obligation is marked urgent, 599 are named in any attempt.
-Version 4 [caps one account's steps](../111-prompt-netting.md#the-caps) after the cut-off, so the largest dealer is also named in a book of 3 million with a tenth of the cash that it needs.
+Version 4 at first [capped one account's steps](../111-prompt-netting.md#the-caps), which also named the largest dealer in a book of 3 million. It has version 3's steps again.
 A cure needs exchanges that do not read a dealer's whole account in each round.
 
 ## Tests

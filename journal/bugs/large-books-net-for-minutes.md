@@ -43,7 +43,7 @@ These are single runs of `BenchmarkSlowestBooks` on two cores of a busy host. Ti
 
 By adding those up, three attempts at any known book take under four and a half minutes, where they took nearly six. The slowest is the honest book of 29 million, which is [not thrifty](honest-members-named-spenders.md). A draft that begins late can add over a minute, and the budget of steps allows far worse books than any that we know.
 
-Version 4 abandons a late draft, and [caps the stages](../111-prompt-netting.md#the-caps) that a cut-off waits for. That shortens these times, and does not bring them down to 10 s.
+Version 4 abandons a late draft, and [caps the search](../111-prompt-netting.md#the-caps) that a cut-off waits for. The exchanges have version 3's steps, so expect most of these times.
 
 ## Tests
 

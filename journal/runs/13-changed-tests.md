@@ -515,3 +515,6 @@ Its own repairs only add demands, and nobody else has read them.
 
 No test had repos, motions, extra tries, a lack of places, mends and the switch in one history, though a tree that differs at the commit would stop every authority.
 `TestMixedHistoriesWithOutagesAndMendsPass` has. Some 330 seeds found no difference, 100 of them with the switch.
+`TestOpenRingsTakeFewStepsAndSettleNoLess` failed, and its author made its market more skewed, allowed a point of value, and a third of the steps in place of a quarter. A model that had written none of it read that: **it was not as strict, and the first test was right.**
+`TestOpenRingsSettleNoLess` has the first market again, beside the skewed one, and allows no loss at all. It passes since [the search is run too](../112-knots.md#winning-the-value-back), so it cannot keep the limit on steps.
+A third of the steps, and half a point, are now asked of the skewed rings within an ordinary market. That reader wrote these two tests, and they have had no other.

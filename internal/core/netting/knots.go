@@ -26,8 +26,8 @@ const (
 	knotRows     = 1 << 20
 	knotFactor   = 4
 	mostKnotRows = 1 << 23
-	// No knot is untied if members lack a part in dryPart of the book's value in cash. Each counts for at most a part in dryMemberPart.
-	dryPart, dryMemberPart = 50, 200
+	// No knot is untied if members lack a part in dryPart of the book's value in cash.
+	dryPart = 50
 )
 
 // A knot is a security, and the choice that package unwind has made in it.
@@ -142,12 +142,13 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 	return knots
 }
 
-// dry reports whether many members lack much cash. Package unwind knows nothing of cash or of age, and more would then be lost in the end.
+// dry reports whether members lack much cash. Package unwind knows nothing of cash or of age, and more would then be lost in the end.
+// A member counts for at most its share of the signatures, so that a few huge purchases cannot slow everybody's auction.
 func (f *fitting) dry() bool {
 	value, lack := f.value.Capped(), int64(0)
 	for member, cash := range f.assets[protocol.Cash].accounts {
 		level := cash.net.Plus(f.Funds.Of(protocol.AccountOf(protocol.Member(member), protocol.Cash)))
-		lack -= max(min(0, level.Capped()), -value/dryMemberPart)
+		lack -= max(min(0, level.Capped()), -value/int64(2*f.length)*int64(f.signed[member]))
 		if lack > value/dryPart {
 			return true
 		}

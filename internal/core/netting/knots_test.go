@@ -120,7 +120,7 @@ func TestOpenRingsInAnOrdinaryMarketTakeFewStepsAndLoseUnderHalfAPointMore(t *te
 	}
 }
 
-func TestNoKnotIsUntiedWhereManyMembersLackCash(t *testing.T) {
+func TestNoKnotIsUntiedWhereMembersLackMuchCash(t *testing.T) {
 	for _, cashPercent := range []int64{0, 1e8} {
 		m := ringMarket(rand.New(rand.NewPCG(1, 0)), 1, 2000, 200, 8, 10, cashPercent)
 		f := newFitting(m.open(Limits{}).large, deepRequest(m, true))
