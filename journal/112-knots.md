@@ -39,7 +39,7 @@ The first step gave all the speed. `crossing` took 6.7 s after the cut on four c
 The last row is no part of a knot. We first blamed the knots for 0.18 points that seed 3 lost in a whole fit, and tried two cures for that in vain. The loss was in ordinary bonds:
 an account that a knock-on made short opened debits only until it was whole, so one large delivery could be the search's only choice. Version 3 had hidden that by opening the whole book. Widening there won back 0.13.
 
-A small book with many knots is now fitted as a large one. At 40,000, `crossing` took 0.9 s of processor time and now 0.06, for 0.4 points more that are late. At 250,000 it took 7.2 s and now 0.23, with 1.9 points fewer.
+A small book with many knots is fitted as a large one. At 40,000, `crossing` took 0.06 s of processor time in place of 0.9, for 0.4 points more that were late, so that was taken back. At 250,000 it took 7.2 s and now 0.23, with 1.9 points fewer.
 
 ## Fresh seeds
 
@@ -67,10 +67,40 @@ Each is in the history.
 | small lacks that flow only along small stretches | no gain |
 | evening out with the busiest dealers first | no gain |
 
+## Winning the value back
+
+Beside version 3, value may fall by 0.05 points in the end, and by 0.5 in a contested book's first cycle. Three misses were known, and measuring them found worse ones.
+**Where speed and value cannot both be had, value now wins.** The values are exact. The times are processor seconds of single runs on a busy host.
+
+| miss | cause | change | version 3 | before | after |
+| --- | --- | --- | --- | --- | --- |
+| `cash10` at 3 million names a dealer | the caps on exchanges | They are gone. | none | one | none |
+| the same, % lost in the end | knots, which know nothing of cash or age | None is untied while members lack 2% of the book's value in cash. | 7.17 | 7.43 | 7.16 |
+| `cash10` at 500,000 with five mends, and no knots | many small repairs | A mend then does nothing. | 8.07 | 8.34 | 8.02 |
+| `crossing` at 40,000, over two cycles | knots | Books of up to 65,536 go to the search, which takes about 1 s. | 2.99 | 3.10 | 2.99 |
+| 20,000 in open rings, % late | evening out | A second fit, without knots. | 8.15 | 10.80 | no more than version 3 |
+| 270,000 in rings with lots of up to 10,000 | the same, and the cap on the drain | That too, and the search is capped only above 2.1 million. | 7.62 | 30.38 | 7.62 |
+
+The second fit is made if a bound shows that the knots may have wasted 0.05 points, and a further 10 points times the share of the obligations that are in no knot ([doubt.go](../internal/core/netting/doubt.go)).
+**That allowance is empirical, and no proof.** The bound is 2 to 5 points below `crossing`, where the search wins at most 0.4 and takes seconds. In a book of nothing but rings, a gap of 2 hid a win of 1.
+Seven such books of 100,000 to 500,000 then settled as much as in version 3 or more, in up to 1.4 times its steps. `cash10` at 3 million takes 7 to 16 s again, as in version 3.
+
+The million-row `crossing`, `syndicate` at 600,000 and seeds 901 to 916 chose as before. Six new contested seeds of a million, 2001 to 2006, all lost no more than version 3, both at first and in the end.
+Five new small books of 70,000 to 200,000 had at most 0.25 points more late, and 0.04 more lost. `ninety` at 500,000 had 0.26 and 0.046. Those eleven ran before the last changes to the rule on cash.
+
+| try or guess | result |
+| --- | --- |
+| the caps cost `cash10` its value | No. Without any of them it lost 7.42. |
+| the wider peel did | No: 7.44 without it. |
+| only small lots suffer, so leave those to the search | No. With lots of up to 300, rings lost 18 points more than in version 3. |
+| a member's lack counts for at most 0.5% of the value | `cash10` then showed 0.6% of its 7%, which is nearly all a few dealers'. A member now counts by its share of the signatures. |
+| the allowance by the share of value outside knots | An auction of large lots in a million rows had the second fit, which took 17 s and won nothing. |
+
 ## What is left
 
-- **Rings of small lots with no large dealer settle less than in version 3.** With 20,000 rows in 40 sizes, version 4 lost 0.7 points more where a few members were busy, and 2.7 more where the market was flatter. The search took 3 and 70 times the steps.
-  The gap is in evening out, which pays for the last few units with whole deliveries. Four auctions of 170,000 among equal members, in wider lots, were within 0.01 points or better.
+- **Rings with no large dealer can still settle less than in version 3,** by as much as the allowance below, where they are only a part of the book, and by more in a book of over 2.1 million.
+  We found no such miss among the generator's shapes, and did not hunt for one. The gap is in evening out, which pays for the last few units with whole deliveries.
+- A book that is nearly all open rings takes version 3's time again, and so does an auction in a market that is very short of cash.
 - **Resellers with no other purchases, who each lack a few cents, are as slow as before.** Leaving out a chain changes every margin along it, and only tied purchases can then mend the cash.
   `syndicate` with 6,000 members took 7 s in both versions, and at 40,000 rows 1.7 s.
 - A knot is untied afresh at each repair, so a repair leaves knots of over about a million deliveries to the peel. A whole fit takes 8 million, which need about as much memory as the largest search.

@@ -60,7 +60,7 @@ func (t *Tally) Draft(struck []uint32, request Request, members int) Fit {
 	return t.redraft(struck, request, members, true)
 }
 
-// Mend repairs the draft, if there is one, and says nothing of the result. So its cost follows what has changed, and not the failures.
+// Mend repairs the draft, if there is one and members do not lack much cash, and says nothing of the result. So its cost follows what has changed, and not the failures.
 func (t *Tally) Mend(struck []uint32, request Request, members int) {
 	t.replaced = nil
 	if t.draft != nil {
@@ -93,6 +93,9 @@ func (t *Tally) redraft(struck []uint32, request Request, members int, described
 	t.catchUp()
 	t.strike(struck)
 	b := largeBook{Tally: t, size: t.length - len(struck)}
+	if !described && b.dry(request.Funds) {
+		return Fit{} // Where cash is scarce, many small repairs settle less than one.
+	}
 	fit := unlessItPanics(func() (fit Fit) {
 		// A draft that is to be bettered stays as it is, and its accounts keep their numbers, in case the new one is abandoned.
 		betters := t.draft != nil && t.draft.hurried && described

@@ -100,7 +100,7 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 	if !f.unties() {
 		return nil
 	}
-	if f.dry() {
+	if f.dry(f.Funds) {
 		clear(f.tied)
 		return nil
 	}
@@ -144,11 +144,11 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 
 // dry reports whether members lack much cash. Package unwind knows nothing of cash or of age, and more would then be lost in the end.
 // A member counts for at most its share of the signatures, so that a few huge purchases cannot slow everybody's auction.
-func (f *fitting) dry() bool {
-	value, lack := f.value.Capped(), int64(0)
-	for member, cash := range f.assets[protocol.Cash].accounts {
-		level := cash.net.Plus(f.Funds.Of(protocol.AccountOf(protocol.Member(member), protocol.Cash)))
-		lack -= max(min(0, level.Capped()), -value/int64(2*f.length)*int64(f.signed[member]))
+func (b largeBook) dry(funds Funds) bool {
+	value, lack := b.value.Capped(), int64(0)
+	for member, cash := range b.assets[protocol.Cash].accounts {
+		level := cash.net.Plus(funds.Of(protocol.AccountOf(protocol.Member(member), protocol.Cash)))
+		lack -= max(min(0, level.Capped()), -value/int64(2*b.length)*int64(b.signed[member]))
 		if lack > value/dryPart {
 			return true
 		}
