@@ -86,7 +86,8 @@ The second fit is made if a bound shows that the knots may have wasted 0.05 poin
 Seven such books of 100,000 to 500,000 then settled as much as in version 3 or more, in up to 1.4 times its steps. `cash10` at 3 million takes 7 to 16 s again, as in version 3.
 
 The million-row `crossing`, `syndicate` at 600,000 and seeds 901 to 916 chose as before. Six new contested seeds of a million, 2001 to 2006, all lost no more than version 3, both at first and in the end.
-Five new small books of 70,000 to 200,000 had at most 0.25 points more late, and 0.04 more lost. `ninety` at 500,000 had 0.26 and 0.046. Those eleven ran before the last changes to the rule on cash.
+Five new small books of 70,000 to 200,000 had at most 0.25 points more late, and 0.04 more lost. `ninety` at 500,000 had 0.26 and 0.046. Most of these ran before the last two changes to the rule on cash.
+After them, a new seed of `cash10` at 3 million, with five mends, lost 7.19 to version 3's 7.20. With the mends still made it had lost 7.28, and named a member.
 
 | try or guess | result |
 | --- | --- |
