@@ -107,31 +107,37 @@ func (e *episode) settle(what string) {
 func (e *episode) cutPowerInWrites() {
 	nodes := pick(e.dice, groups[:])
 	for range 3 {
-		dirs, aim, left := e.dataDirs(nodes), e.aim(), 1+e.dice.IntN(8)
+		aim, left := e.aim(), 1+e.dice.IntN(8)
 		if e.dice.IntN(2) == 0 {
 			e.kill(nodes)
 		}
-		var counting sync.Mutex
-		e.onDisks("await a write", nodes, func(dir string, d *simdisk.Disk) {
-			d.Intercept(func(call simdisk.Call) error {
-				counting.Lock()
-				defer counting.Unlock()
-				if !aim.MatchString(call.Path) || e.world.Disk(dir) != d {
-					return nil
-				}
-				left--
-				if left == 0 {
-					for _, dir := range dirs {
-						e.world.CutPower(dir)
-					}
-				}
-				return nil
-			})
-		})
+		e.cutPowerAtWrite(nodes, aim, left)
 		e.each("start", nodes, e.start)
 		sleep(e.ctx, 2*cycle)
 		e.mendDisks(nodes)
 	}
+}
+
+// cutPowerAtWrite has all the nodes lose their power once they have made so many writes or syncs of some files.
+func (e *episode) cutPowerAtWrite(nodes []int, aim *regexp.Regexp, left int) {
+	dirs := e.dataDirs(nodes)
+	var counting sync.Mutex
+	e.onDisks("await a write", nodes, func(dir string, d *simdisk.Disk) {
+		d.Intercept(func(call simdisk.Call) error {
+			counting.Lock()
+			defer counting.Unlock()
+			if !aim.MatchString(call.Path) || e.world.Disk(dir) != d {
+				return nil
+			}
+			left--
+			if left == 0 {
+				for _, dir := range dirs {
+					e.world.CutPower(dir)
+				}
+			}
+			return nil
+		})
+	})
 }
 
 // excuse lets nodes stop with a complaint that matches a pattern, or with none ends that.

@@ -84,6 +84,7 @@ func draw(seed uint64) (s settings, start time.Time) {
 	if endsInDisaster(seed) && s.switchesFrom == 0 {
 		s.scene = disaster
 	}
+	s.aimAtMoment(dice)
 	return s, start
 }
 
