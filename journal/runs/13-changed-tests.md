@@ -518,3 +518,6 @@ No test had repos, motions, extra tries, a lack of places, mends and the switch 
 `TestOpenRingsTakeFewStepsAndSettleNoLess` failed, and its author made its market more skewed, allowed a point of value, and a third of the steps in place of a quarter. A model that had written none of it read that: **it was not as strict, and the first test was right.**
 `TestOpenRingsSettleNoLess` has the first market again, beside the skewed one, and allows no loss at all. It passes since [the search is run too](../112-knots.md#winning-the-value-back), so it cannot keep the limit on steps.
 A third of the steps, and half a point, are now asked of the skewed rings within an ordinary market. That reader wrote these two tests, and they have had no other.
+
+[The thirteenth hunt](thirteenth-hunt-promises.md#finds) changed the independent check in two ways, neither of which has had a second reader. A thin line's fault now lasts until its backlog has arrived, so the rule that a calm cycle is not disturbed excuses that much more.
+The driver also waits for the close of a repo that only its last repeats have saved.
