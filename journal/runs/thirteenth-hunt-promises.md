@@ -27,6 +27,7 @@ Each `replay` was followed by `check`, an export and the audit. "Last seconds" m
 | d8c26d3b, likewise | simulated: a group that goes back | 10 from 306850594 | | kept |
 | d8c26d3b, likewise | simulated: any, and `-only switch` | 14 from 183792170, 8 from 355998229 | | kept |
 | 277d14af | the market with `-switch 3 -drafts -faults basic`, real processes | 994971790 | eight faults, 10,719 obligations, three handovers | kept |
+| 41314192 | `replay` of `crossing`, last seconds, after netting last changed | 417631672 | 500,000 rows a cycle; 30 drafts and 57 mends | kept |
 
 Two starts came to nothing by our own error: 68e3ceba cannot read a genesis of version 4, and `korvane up` runs no folder from `korvane init`.
 
@@ -36,7 +37,7 @@ The brief has five, which are [the rulebook's](../../docs/RULEBOOK.md) 1 to 5. E
 
 | what is new | what the records had | what they lacked |
 | --- | --- | --- |
-| Mends, knots, fragments and the proposal's tree (1, 2, 11, A1) | Two large runs in which authorities restarted amid drafts. The audit netted every cycle again. | No log line says that a draft was abandoned, or that a lock came in fragments. We only infer the second from the number of legs. |
+| Mends, knots, fragments and the proposal's tree (1, 2, 11, A1) | Three large runs in which authorities restarted amid drafts. The audit netted every cycle again. | No log line says that a draft was abandoned, or that a lock came in fragments. We only infer the second from the number of legs. |
 | Proofs (A3, J4) | After the switch, 68e3ceba fetched 262 proofs, and both programs verified them. Their trades had been carried for up to 23 cycles. Both legs of a repo were proved. | 68e3ceba refuses a repo's proof as "malformed encoding". That is safe, but does not say to upgrade. |
 | Heads (A5, 17, 18) | Power cuts at all 15 nodes as a write was confirmed, with old disks for its whole group and at times for some keepers. No such node answered. | Power cuts on real processes. |
 | One more try (11) | Blips on real processes, and in the simulation. Two cohorts of the run with the switch were counted by hand, with lateness taken from the times of finality, and each had exactly four reprieves. | A lack of places. |
