@@ -144,19 +144,28 @@ func TestAnOvertakenRevocationGoesOnAndNeverSaysThatNothingWasSaved(t *testing.T
 	m := openForMandates(t)
 	keys, err := m.MemberKeys()
 	m.must(err)
-	revocation := func(number uint64) *protocol.Mandate {
-		return &protocol.Mandate{Member: "ada", Venue: exchange, Number: number, Revoke: true}
-	}
 	revokeOvertaken := func(number uint64, failure error) error {
+		began := time.Now()
+		// signedAs returns the revocation with a digest and a number, or nil. It signs the time of the call.
+		signedAs := func(digest protocol.Hash, number uint64) *protocol.Mandate {
+			r := &protocol.Mandate{Member: "ada", Venue: exchange, Number: number, Revoke: true}
+			for ms := began.Add(-time.Second).UnixMilli(); ms <= time.Now().UnixMilli(); ms++ {
+				r.DecidedAtMS = uint64(ms)
+				if m.Network().MandateDigest(r) == digest {
+					return r
+				}
+			}
+			return nil
+		}
 		_, err := m.client.As("ada", interceptingSigner{Signer: keys[0], before: func(digest protocol.Hash) error {
-			switch digest {
-			case m.Network().MandateDigest(revocation(number)):
-				m.must(m.ada.GiveMandate(m.ctx, revocation(number)))
+			switch first := signedAs(digest, number); {
+			case first != nil:
+				m.must(m.ada.GiveMandate(m.ctx, first))
 				m.must(m.ada.GiveMandate(m.ctx, &protocol.Mandate{Member: "ada", Venue: exchange, Number: number + 1, Limits: protocol.Limits{Cash: 1}}))
 				for m.adasMandate().Number <= number {
 					time.Sleep(20 * time.Millisecond)
 				}
-			case m.Network().MandateDigest(revocation(number + 2)):
+			case signedAs(digest, number+2) != nil:
 				return failure
 			}
 			return nil
