@@ -96,19 +96,18 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 		}
 	}
 	var lasting, current hashSet
-	put := f.coldStorage.put
+	var earliest []protocol.Hash
 	for _, c := range all.byName {
 		if err := c.listAtHand(ctx, &lasting, &current); err != nil {
 			return err
 		}
-		begun, err := c.hasLeftDataFolder(ctx)
+		volume, err := c.firstToLeaveDataFolder(ctx)
 		if err != nil {
 			return err
 		}
-		if begun {
-			put = f.coldStorage.add
-		}
+		earliest = append(earliest, volume...)
 	}
+	put := func(blobs ...[]byte) error { return f.coldStorage.add(earliest, blobs...) }
 	if all.Config.ArchiveDir != "" {
 		put = f.coldStorage.putIfMarked
 	}
@@ -143,19 +142,24 @@ func (all *Followers) move(ctx context.Context, f *Fetcher, before time.Time) er
 	return err
 }
 
-// hasLeftDataFolder reports whether any volume of an archived day is no longer in the data folder, or never was.
-func (c *checkpoints) hasLeftDataFolder(ctx context.Context) (bool, error) {
+// firstToLeaveDataFolder returns the oldest volume of the archived days that are kept which is not in the data folder, if there is one.
+func (c *checkpoints) firstToLeaveDataFolder(ctx context.Context) ([]protocol.Hash, error) {
 	contents := c.loaded()
 	for _, shelf := range archivedDays(contents) {
+		if shelf.Date < uint32(c.keptFrom(contents.Today.Date)) {
+			continue
+		}
 		day, err := contents.Day(shelf, c.fetch(c.about(ctx)))
 		if err != nil {
-			return false, err
+			return nil, err
 		}
-		if slices.ContainsFunc(day.SerialHashes(), func(volume protocol.Hash) bool { return !c.fetcher.hasAtHand(volume) }) {
-			return true, nil
+		for _, volume := range day.SerialHashes() {
+			if !c.fetcher.hasAtHand(volume) {
+				return []protocol.Hash{volume}, nil
+			}
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
 // A hashSet has the first bytes of some hashes, and can be asked once it is sorted. A false hit only keeps a blob in the data folder.

@@ -33,7 +33,7 @@ const (
 )
 
 var (
-	errStandIn  = errors.New("the folder is absent or empty, though earlier days belong in it: mount it, or wait for the peers to refill it")
+	errStandIn  = errors.New("the folder lacks earlier days that belong in it: mount it, or wait for the peers to refill it; if those days are lost, make a file named " + archiveMark + " in it")
 	errReplaced = errors.New("the folder was lost or replaced while it was in use")
 	errUnmarked = errors.New("archive_dir has no file named " + archiveMark + ": mount its storage, and make that file if the storage is new")
 )
@@ -163,12 +163,15 @@ func (v *coldStorage) put(blobs ...[]byte) error {
 	return v.write(blobs)
 }
 
-// add is put for a folder that should have earlier days. One that has nothing may only stand in for a mount that is lost or late, whose
-// return would hide what was written. If a peer has refilled some of it, that peer's own folder is there to take the same blobs.
-func (v *coldStorage) add(blobs ...[]byte) error {
+// add is put for a folder that should have the earliest blobs to leave the data folder. One that lacks any may only stand in for a mount that is lost
+// or late, whose return would hide what was written. Later blobs prove nothing, since a peer may have given them from its data folder.
+func (v *coldStorage) add(earliest []protocol.Hash, blobs ...[]byte) error {
+	_ = v.look() // The watcher reports any failure.
 	v.changing.Lock()
 	defer v.changing.Unlock()
-	if !v.marked() && !blob.HasAny(v.dir) {
+	folder := v.folder.Load()
+	lacks := func(hash protocol.Hash) bool { return folder == nil || !folder.store.Has(hash) }
+	if !v.marked() && slices.ContainsFunc(earliest, lacks) {
 		return errStandIn
 	}
 	return v.write(blobs)

@@ -125,8 +125,14 @@ func TestWhatARebuildNeedsStaysInTheDataFolder(t *testing.T) {
 func TestNoHistoryIsMovedToAnEmptyStandInForTheArchiveFolder(t *testing.T) {
 	for name, mend := range map[string]func(p past, dir string) error{
 		"the folder comes back": func(_ past, dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".away", dir)) },
-		"a peer refills it":     func(p past, _ string) error { return p.fetcher.coldStorage.put(batchOfDay(1)) },
-		"it is given up":        func(_ past, dir string) error { return os.WriteFile(filepath.Join(dir, archiveMark), nil, 0o600) },
+		"a peer refills it": func(p past, dir string) error {
+			peers := must(blob.Open(dir + ".away"))
+			defer peers.Close()
+			contents := p.loaded()
+			first := must(contents.Day(contents.Past[0], p.fetch(t.Context())))
+			return p.fetcher.coldStorage.put(batchOfDay(1), must(peers.Get(first.SerialHashes()[0])))
+		},
+		"it is given up": func(_ past, dir string) error { return os.WriteFile(filepath.Join(dir, archiveMark), nil, 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPast(t)
@@ -146,6 +152,10 @@ func TestNoHistoryIsMovedToAnEmptyStandInForTheArchiveFolder(t *testing.T) {
 			defer func() { must(0, cold.folder.Load().store.Close()) }()
 			if moves() {
 				t.Fatal("a day was moved to the empty mount point")
+			}
+			must(0, cold.put([]byte("what a peer still had in its data folder")))
+			if moves() {
+				t.Fatal("a day was moved to the mount point once a peer had given one blob")
 			}
 			must(0, mend(p, cold.dir))
 			if !moves() || p.fetcher.hasAtHand(sha256.Sum256(batchOfDay(2))) {
@@ -195,7 +205,7 @@ func TestACopyInMemoryDoesNotPassForArchivedHistory(t *testing.T) {
 			must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
 			must(0, errors.Join(lose(cold.dir), cold.look()))
 			defer func() { must(0, cold.folder.Load().store.Close()) }()
-			if !must(p.hasLeftDataFolder(t.Context())) {
+			if !(len(must(p.firstToLeaveDataFolder(t.Context()))) > 0) {
 				t.Error("the next day could be moved to an empty stand-in")
 			}
 			ctx, stop := context.WithCancel(t.Context())
