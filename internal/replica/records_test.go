@@ -205,7 +205,7 @@ func TestACopyInMemoryDoesNotPassForArchivedHistory(t *testing.T) {
 			must(0, p.followers.move(t.Context(), p.fetcher, time.Now().Add(time.Hour)))
 			must(0, errors.Join(lose(cold.dir), cold.look()))
 			defer func() { must(0, cold.folder.Load().store.Close()) }()
-			if !(len(must(p.firstToLeaveDataFolder(t.Context()))) > 0) {
+			if len(must(p.firstToLeaveDataFolder(t.Context()))) == 0 {
 				t.Error("the next day could be moved to an empty stand-in")
 			}
 			ctx, stop := context.WithCancel(t.Context())

@@ -14,8 +14,8 @@ A first guess was that peers read from open files of a folder that had gone. Its
 
 ## Fix
 
-An unmarked folder takes a move only if it has, for each state machine, the oldest kept volume that has left the data folder. If that volume is lost at every node,
-the error says to mark the folder. A stand-in can still pass if peers' data folders have all of those oldest volumes, so a mount belongs in `archive_dir`.
+An unmarked folder takes a move only if it has, for each state machine, the oldest kept volume that has left the data folder. If no peer has that volume, because it is lost or because they keep fewer `archive_days`,
+moves stop, and the error says to mark the folder. A stand-in can still pass if peers' data folders have all of those oldest volumes, so a mount belongs in `archive_dir`.
 
 ## Tests
 

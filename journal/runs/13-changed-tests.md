@@ -521,3 +521,14 @@ A third of the steps, and half a point, are now asked of the skewed rings within
 
 [The thirteenth hunt](thirteenth-hunt-promises.md#finds) changed the independent check in two ways, neither of which has had a second reader. A thin line's fault now lasts until its backlog has arrived, so the rule that a calm cycle is not disturbed excuses that much more.
 The driver also waits for the close of a repo that only its last repeats have saved.
+
+A further model, which had written none of them, read the last changes:
+
+| change | as strict? |
+| --- | --- |
+| `TestAnOvertakenRevocation…` finds the revocation with the time that it signs | Yes. Its assertions are unchanged. |
+| `TestNoHistoryIsMovedToAnEmptyStandIn…` refuses a folder with one stray blob | Stricter. |
+| The driver waits for a repo's close | Yes. |
+| A thin line's fault lasts until its backlog has arrived | Looser, with reason. The excuse has no cap, so a node that floods a thin line lengthens its own. That is still to be mended. |
+| `TestOpenRingsSettleNoLess` | Yes on value. It has no limit on steps. |
+| The test of rings within an ordinary market | No. It allows a third of the steps, and its half point of the whole book is about 1.4 points of the rings. |
