@@ -64,4 +64,6 @@ Sides are untouched: a pair took an authority 36 µs at 30,000 a second, of whic
 - **CI at 058fa2d3** ran on a host with a load over 400, and was stopped after 36 minutes. Three failures were real, and are mended: a style check, the repos' columns, and the console's page for a shaped trade.
   In eleven other tests or cases, nodes were late or stood still. None of those failed in the next run.
 - **CI at b58654cd** failed two tests. One looked for a revocation without the time that it now signs. The other showed [stand-in-takes-moves](bugs/stand-in-takes-moves.md).
+- **CI at bf8b60d6** failed `TestABookThatIsScatteredOverItsPagesFitsTheHost`, by under 1 MB of 103. Since 2f5bc39f a commit had kept a copy of every failure's terms until its end, which took it from 88 MB to 100–103.
+  It reads them from the book again, and takes 87–88 in four runs. The test is unchanged. The conclusion at 30 million was timed before this.
 - **The quick tests on two cores** at b58654cd ran beside that CI run, on the same cores. All passed but `cmd/korvane`, whose scripts ran out of their ten minutes. Run alone on two such cores, it passed.

@@ -98,7 +98,7 @@ func (c *Council) decideOutcomes() {
 	if missing := slices.Concat(replies[protocol.ReserveLedger].missing, replies[protocol.TitleNet].missing); len(missing) > 0 {
 		roots = s.rootCauses(c.rules, failed, missing)
 	}
-	end := d.decideOutcomes(failed, roots, s.carry)
+	end := d.decideOutcomes(s.fit.Excluded, roots, s.carry)
 	assert(end.tree == s.attempts[len(s.attempts)-1].Proposal.Outcomes, "a commit gives the outcomes that were proposed")
 	end.summary.assertAccountsFor(d.rows.Len() + d.withdrawn + end.unopened)
 	s.cycleOutcomes = &end

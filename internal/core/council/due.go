@@ -488,8 +488,8 @@ func (s *strandOutcomes) add(r *ruling) {
 
 // decideOutcomes takes the fit's failures, and for each whether it is a root cause. It puts their records as it makes them, since all
 // together may not fit in memory. No reader looks at those before the cycle is settled.
-func (d *due) decideOutcomes(failed failures, rootCauses []bool, carry carrying) (c cycleOutcomes) {
-	shortfalls := failed.shortfalls
+// It reads each failure's terms from the book, since a copy of them all would stay in memory beside what is carried.
+func (d *due) decideOutcomes(shortfalls []netting.Shortfall, rootCauses []bool, carry carrying) (c cycleOutcomes) {
 	slots, heldSlots, count := d.kept(shortfalls, carry)
 	kept, records := newPacker(count), machine.Shared(d.history)
 	page := func(of *strand) *strandOutcomes {
@@ -500,9 +500,7 @@ func (d *due) decideOutcomes(failed failures, rootCauses []bool, carry carrying)
 		}
 		d.rulings(records, of, shortfalls, carry, func(r *ruling) {
 			e := entry{ref: r.Ref, note: r.note}
-			if r.shortfall != notShort {
-				e.terms = failed.terms[r.shortfall]
-			} else if !r.Final() {
+			if r.shortfall != notShort || !r.Final() {
 				e.terms = d.rows.Terms(r.position)
 			}
 			if !r.Final() {

@@ -52,7 +52,7 @@ func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 func (d *due) outcomesOf(fit *netting.Fit) cycleOutcomes {
 	d.history = machine.Memory{}
 	failed := d.failures(fit.Excluded)
-	return d.decideOutcomes(failed, failed.rootCauses(), carrying{cycles: 3})
+	return d.decideOutcomes(failed.shortfalls, failed.rootCauses(), carrying{cycles: 3})
 }
 
 // Copies of a small book, each among its own members and securities, have the root causes of that book. So many are divided among inquests.
