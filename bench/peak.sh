@@ -30,7 +30,7 @@ choose() {
 	calm-rtt) make="--cycle-ms 2000 --cycles 8" play="--rtt 30ms" ;;
 	crossing) make="--shape crossing --obligations 1000000 --cycle-ms 20000 --cycles 4" play="--rtt 30ms --venues 0.9 --shards 4" ;;
 	syndicate) make="--shape syndicate --obligations 600000 --cycle-ms 10000 --cycles 4" play="--rtt 30ms --venues 0.9 --shards 4" ;;
-	rush) make="--shape close --members 6000 --securities 100000 --skew 1.28 --obligations 3000000 --cycle-ms 60000 --cycles 4" play="--rtt 30ms --venues 0.9 --shards 4" ;;
+	rush) make="--shape close --members 6000 --securities 100000 --skew 1.28 --obligations 3000000 --cycle-ms 60000 --cycles 4" play="--rtt 30ms --venues 0.9 --mandate-limit 1000000000000000000 --shards 4" ;;
 	venues=*) make="$steady $((5 * ${1#*=}))" play="--venues 1 --shards 4" ;;
 	signed=*) make="$steady $((5 * ${1#*=}))" play="--shards 4" ;;
 	sides=*) make="$steady $((5 * ${1#*=}))" play="--one-sided 1 --shards 4" ;;

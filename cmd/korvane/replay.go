@@ -40,8 +40,9 @@ Give each driver one share, a --record of its own and the same --first. Each the
 funds and plays its share, and writes that share of the record and of the figures.
 A driver needs about 200 bytes of memory for each row of its share.
 
-With --venues, every member first gives each of the network's venues a mandate without
-limits. A fresh cluster gets four venues, as does one from korvane init --workload.
+With --venues, every member first gives each of the network's venues a mandate, which has
+no limits unless --mandate-limit sets them. A fresh cluster gets four venues, as does one
+from korvane init --workload.
 
 With --one-sided, a row is answered when its later side is. Rows that come through venues,
 are flawed, or conflict with the first row of their identity are never sent as sides.
@@ -123,6 +124,7 @@ and fails.`,
 	flags.StringVar(&o.Effort, "effort", "", effortHelp+` (default "deep")`)
 	flags.Float64Var(&o.OneSided, "one-sided", 0, "`share` of the rows, from 0 to 1, of which each party sends its own side, to be matched")
 	flags.Float64Var(&o.Venues, "venues", 0, "`share` of the rows, from 0 to 1, that comes through venues; both parties sign the rest")
+	flags.Uint64Var(&o.MandateLimit, "mandate-limit", 0, "limit each venue's mandate to so many `cents` of cash, and as much face amount")
 	flags.Uint64Var(&o.ShapeAbove, "shape", 0, "shape the rows with more cash than so many `cents` into parts")
 	flags.BoolVar(&o.DefaultLimits, "default-limits", false, "keep the limits and totals of a real genesis, and do not raise them out of the workload's reach")
 	flags.DurationVar(&o.Lead, "lead", 0, "give the cluster so much longer to start")

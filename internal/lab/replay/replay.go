@@ -79,6 +79,8 @@ type Options struct {
 
 	// Venues is the share of the rows, from 0 to 1, that comes through venues. Both parties sign the rest.
 	Venues float64
+	// MandateLimit is both limits of every mandate. With 0 there are none, and the council has nothing to judge.
+	MandateLimit uint64
 	// OneSided is the share of the rows, from 0 to 1, of which each party sends its own side. It takes none that come through venues.
 	OneSided float64
 	// PartnersAfter holds back each seller's side for so long.

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,12 +82,13 @@ func (r *replay) connectVenues() {
 	}
 }
 
-// giveMandates has every member give every venue a mandate without limits.
+// giveMandates has every member give every venue a mandate.
 func (r *replay) giveMandates(ctx context.Context) error {
 	if r.Venues == 0 {
 		return nil
 	}
 	const membersAtOnce = 64
+	limit := cmp.Or(r.MandateLimit, protocol.NoLimit)
 	s := r.step("Giving mandates", len(r.members)*len(r.venues))
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
 		return inParallel(ctx, len(r.members), membersAtOnce, askers, func(ctx context.Context, from, to int) error {
@@ -95,7 +97,7 @@ func (r *replay) giveMandates(ctx context.Context) error {
 				for _, venue := range r.Network.Venues {
 					m := protocol.Mandate{
 						Member: member.Name(), Venue: venue.Name, Number: 1,
-						Limits: protocol.Limits{Cash: protocol.NoLimit, Face: protocol.NoLimit},
+						Limits: protocol.Limits{Cash: limit, Face: limit},
 					}
 					if err := member.SignMandate(&m); err != nil {
 						return err
