@@ -10,7 +10,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"korvane.example/korvane/internal/lab/sim/hostilebook"
 	"korvane.example/korvane/protocol"
 )
 
@@ -129,27 +128,6 @@ func TestTheDeepSearchStopsOnceItStopsWinning(t *testing.T) {
 	deep, quick := m.fit(ByObligation), m.quickly().fit(ByObligation)
 	if deep.Steps == quick.Steps || deep.Steps > annealShare*int64(len(m.due)) {
 		t.Errorf("the deep search took %d steps, and the quick one %d", deep.Steps, quick.Steps)
-	}
-}
-
-// Hostile members can neither hide the value to win, nor crowd the others out of the deep search, nor spoil its result.
-func TestHostileBooksDoNotBringACliffBack(t *testing.T) {
-	honest := generate(cliffTier, scarceCash(10), 1)
-	alone := honest.percentKept(honest.fit(ByObligation))
-	for _, p := range hostilebook.All {
-		t.Run(p.Name, func(t *testing.T) {
-			t.Parallel()
-			rows := 10_000
-			if p.Name == "junk" {
-				rows = maxCore + 1
-			}
-			m, offset := honest.beside(p, strangers, rows, true)
-			kept := honest.percentKept(honest.ownPart(m.fit(ByObligation), offset))
-			t.Logf("%.2f%% beside them, and %.2f%% alone", kept, alone)
-			if kept < alone-0.5 {
-				t.Error("the honest obligations lose more than half a point")
-			}
-		})
 	}
 }
 

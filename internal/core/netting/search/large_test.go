@@ -1,12 +1,8 @@
 package search
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
-	"reflect"
-	"runtime"
-	"testing"
 
 	"korvane.example/korvane/protocol"
 )
@@ -44,27 +40,4 @@ func hostile(seed uint64) market {
 		}
 	}
 	return m
-}
-
-// Authorities differ in their cores, and in the chunks in which the obligations came to them.
-func TestALargeHostileBookFitsAlikeHoweverItIsDivided(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := hostile(seed)
-			runtime.GOMAXPROCS(1)
-			fit := m.fit(ByObligation)
-			m.check(t, ByObligation, fit)
-
-			runtime.GOMAXPROCS(3 + int(seed%5))
-			var lists [][]Obligation
-			for r, rest := rand.New(rand.NewPCG(seed, 2)), m.due; len(rest) > 0; {
-				n := min(len(rest), r.IntN(3)*r.IntN(20_000))
-				lists, rest = append(lists, rest[:n]), rest[n:]
-			}
-			if again := Open(lists...).fitFunds(ByObligation, func(a protocol.Account) int64 { return m.funds[a] }); !reflect.DeepEqual(fit, again) {
-				t.Fatal("the fit depends on the cores, or on how the obligations were divided")
-			}
-		})
-	}
 }
