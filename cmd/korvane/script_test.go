@@ -24,10 +24,27 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"korvane": ma
 
 type clusterKey struct{}
 
-// TestScripts runs each file in testdata beside a folder as korvane up makes it.
-func TestScripts(t *testing.T) {
+// TestScripts runs the scripts that start no network. The others take too long for the quick tests.
+func TestScripts(t *testing.T) { runScripts(t, false) }
+
+// runScripts runs each file in testdata that starts a network, or each that does not, beside a folder as korvane up makes it.
+func runScripts(t *testing.T, onANetwork bool) {
+	all, err := filepath.Glob("testdata/*.txtar")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var files []string
+	for _, file := range all {
+		script, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if strings.Contains(string(script), "\ncluster start\n") == onANetwork {
+			files = append(files, file)
+		}
+	}
 	testscript.Run(t, testscript.Params{
-		Dir:   "testdata",
+		Files: files,
 		Setup: makeCluster,
 		Cmds:  map[string]func(*testscript.TestScript, bool, []string){"cluster": controlCluster, "exits": exits, "remember": remember, "tries": tries, "unprinted": unprinted},
 	})

@@ -532,3 +532,13 @@ A further model, which had written none of them, read the last changes:
 | A thin line's fault lasts until its backlog has arrived | Looser, with reason. The excuse has no cap, so a node that floods a thin line lengthens its own. That is still to be mended. |
 | `TestOpenRingsSettleNoLess` | Yes on value. It has no limit on steps. |
 | The test of rings within an ordinary market | No. It allows a third of the steps, and its half point of the whole book is about 1.4 points of the rings. |
+
+## Tests that could fail on a slow host
+
+| change | why |
+| --- | --- |
+| `TestBugsThatAllNodesShareAreCaught` plays its histories one by one, and stops at the first that shows the bug | It played all 19 for each of 51 bugs, within `go test`'s ten minutes. At idle priority on a slow host, one ran out of them. The bugs, the histories and the words are the same. |
+| The simulator's planted bugs have no time limit of their own | The same ten minutes applied. |
+| `TestMemoryGoesByTheBookAndNotByWhatWaits` weighs with the world stopped | A collector that runs beside the program counts what is allocated meanwhile as live. Its limit is the same. |
+| The command's scripts that start a network are long tests | On two cores they ran one at a time, and took the package past ten minutes. |
+| `test/long` no longer repeats the quick tests of its packages | CI ran each of those twice, and a third time with the race detector. |

@@ -177,7 +177,7 @@ func catch(t *testing.T, test string, planted []bug) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			overlay := plant.Overlay(t, bug.edits, map[string]string{"early.go": filepath.Join("testdata", "early.go")})
-			run := exec.CommandContext(t.Context(), "go", "test", "-tags=long", "-vet=off", "-ldflags=-s -w", "-overlay", overlay,
+			run := exec.CommandContext(t.Context(), "go", "test", "-tags=long", "-timeout=0", "-vet=off", "-ldflags=-s -w", "-overlay", overlay,
 				"-run="+test, "-cpu=1", ".", "-seeds=3000", "-find="+string(bug.breaks))
 			out, _ := run.CombinedOutput()
 			caught := regexp.MustCompile(`(?s)(seed \d+) \(.*?(` + string(bug.breaks) + `: at [^\n]*)`).FindSubmatch(out)

@@ -4,6 +4,7 @@ package audit_test
 
 import (
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"testing"
 
@@ -184,11 +185,42 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 	} {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryThatEndsWithAbortsPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithReposPasses|TestAHistoryWithAnExcessPasses|TestAHistoryWithHoldsPasses|TestAHistoryWithAnOutagePasses|TestAHistoryWithReprievesPasses|TestAHistoryWithABacklogThatShrinksSlowlyPasses|TestAHistoryWithAnOutageToTheEndOfADayPasses|TestAHistoryWithWaitsAfterAShortOutagePasses|TestAHistoryWithAQueueThatStandsByPasses|TestAHistoryWithAllowancesPasses|TestAHistoryWithDrawsThatStayOpenPasses|TestAHistoryWithConflictsPasses|TestAHistoryWithAMandateOfAFormerKeyPasses)$", ".").CombinedOutput()
-			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
-				t.Errorf("the audit does not say so:\n%s", out)
+			program := filepath.Join(t.TempDir(), "audit.test")
+			out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", program, "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil), ".").CombinedOutput()
+			if err != nil {
+				t.Fatalf("%v\n%s", err, out)
 			}
+			for _, history := range histories {
+				said, _ := exec.CommandContext(t.Context(), program, "-test.run=^"+history+"$").CombinedOutput()
+				if regexp.MustCompile("FAILED: .*" + words).Match(said) {
+					return
+				}
+				out = append(out, said...)
+			}
+			t.Errorf("the audit does not say so:\n%s", out)
 		})
 	}
+}
+
+// histories are played with each planted bug, until one shows it. The last takes longer than all the others together.
+var histories = []string{
+	"TestASoundHistoryPasses",
+	"TestAHistoryThatEndsWithAbortsPasses",
+	"TestAHistoryWithVenuesPasses",
+	"TestAHistoryWithDatesPasses",
+	"TestAHistoryAtItsDatedTotalPasses",
+	"TestAHistoryWithSidesPasses",
+	"TestAHistoryWithReposPasses",
+	"TestAHistoryWithAnExcessPasses",
+	"TestAHistoryWithHoldsPasses",
+	"TestAHistoryWithAnOutagePasses",
+	"TestAHistoryWithABacklogThatShrinksSlowlyPasses",
+	"TestAHistoryWithAnOutageToTheEndOfADayPasses",
+	"TestAHistoryWithWaitsAfterAShortOutagePasses",
+	"TestAHistoryWithAQueueThatStandsByPasses",
+	"TestAHistoryWithAllowancesPasses",
+	"TestAHistoryWithDrawsThatStayOpenPasses",
+	"TestAHistoryWithConflictsPasses",
+	"TestAHistoryWithAMandateOfAFormerKeyPasses",
+	"TestAHistoryWithReprievesPasses",
 }
