@@ -74,7 +74,7 @@ func (c Admit) apply(n *Network) error {
 	return err
 }
 
-// Suspend stops a member's new business, and rejects its obligations that have no outcome yet.
+// Suspend stops a member's new business, and rejects its obligations that have no outcome yet. It does the same to the member's accounts.
 type Suspend struct{ Member string }
 
 // Append implements Change.
@@ -84,17 +84,17 @@ func readSuspend(r *wire.Reader) Suspend { return Suspend{Member: r.Text()} }
 
 // String implements Change.
 func (c Suspend) String() string {
-	return fmt.Sprintf("Suspend the member %+q: refuse its new business, and reject its unsettled obligations.", c.Member)
+	return fmt.Sprintf("Suspend the member %+q, with any accounts that it owns: refuse its new business, and reject its unsettled obligations.", c.Member)
 }
 
 func (c Suspend) check() error { return checkName(c.Member) }
 
 func (c Suspend) apply(n *Network) error {
 	m, ok := n.Member(c.Member)
-	if !ok || n.Suspended(m) {
+	if !ok || n.suspendedByName.entries[m] {
 		return fmt.Errorf("%+q is no member, or is suspended already", c.Member)
 	}
-	n.suspended.set(n.ConfigVersion, m, true)
+	n.setSuspended(m, true)
 	return nil
 }
 
@@ -118,7 +118,10 @@ func (c Reinstate) apply(n *Network) error {
 	if !ok || !n.Suspended(m) {
 		return fmt.Errorf("%+q is not a suspended member", c.Member)
 	}
-	n.suspended.remove(n.ConfigVersion, m)
+	if !n.suspendedByName.entries[m] {
+		return fmt.Errorf("%+q is suspended only through its owner, %+q: reinstate that, or move the account", c.Member, n.FirmNamed(c.Member))
+	}
+	n.setSuspended(m, false)
 	return nil
 }
 

@@ -42,6 +42,7 @@ const (
 	tagRevokeIssuerKey     = 68
 	tagReleaseHolds        = 69
 	tagShutOut             = 70
+	tagSetOwner            = 73
 )
 
 // A change whose tag is firstFramedTag or above has its length next, so that a client which does not know it can skip it.
@@ -85,6 +86,7 @@ var changeKinds = [256]changeKind{
 	tagRevokeIssuerKey:     since(3, readRevokeIssuerKey),
 	tagReleaseHolds:        since(3, readReleaseHolds),
 	tagShutOut:             since(3, readShutOut),
+	tagSetOwner:            since(4, readSetOwner),
 }
 
 type changeKind struct {

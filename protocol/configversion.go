@@ -28,7 +28,7 @@ type amended struct {
 
 	admitted      versionedMap[string, Member]
 	listed        versionedMap[string, Asset]
-	suspended     versionedMap[Member, bool]
+	suspended     versionedMap[Member, bool] // by name, or as the account of a firm that is
 	holdsReleased versionedMap[Member, uint64]
 	delisted      versionedMap[Asset, bool]
 	newKeys       versionedMap[Key, bool]
@@ -37,7 +37,11 @@ type amended struct {
 	listedFaceValues versionedMap[string, uint64] // by ISIN, of the securities that amendments have added
 
 	weights     versionedMap[Member, int64]
-	extraWeight int64 // the sum of all weights, less one for each member
+	extraWeight int64 // the sum of all weights, less one for each firm
+
+	suspendedByName versionedMap[Member, bool]
+	suspensions     versionedMap[uint32, []Member] // by the configuration version that made them
+	ownership
 }
 
 // A versionedMap is shared with later configuration versions until one of them changes it. That one takes a copy,
@@ -228,7 +232,7 @@ func (n *Network) ReadConfigVersion(r *wire.Reader) *Network {
 	return n
 }
 
-// Suspended reports whether a member is suspended.
+// Suspended reports whether a member, or its owner, is suspended.
 func (n *Network) Suspended(m Member) bool { return n.suspended.entries[m] }
 
 // Delisted reports whether a security has been delisted. It keeps its number, and its holders their units.

@@ -25,16 +25,16 @@ func (n *Network) Portions(total int64, shards int) Portions {
 	return Portions{Common: total / 2 / int64(shards), net: n}
 }
 
-// Of returns a member's portion.
+// Of returns the portion of a member's firm.
 func (p Portions) Of(m Member) int64 {
-	return max(1, p.Common*p.net.Weight(m)/(int64(len(p.net.Members))+p.net.extraWeight))
+	return max(1, p.Common*p.net.Weight(m)/(int64(p.net.Firms())+p.net.extraWeight))
 }
 
 // Room returns how many more a member may have, given how many all have together, and how many of those are its own.
 func (p Portions) Room(all int64, m Member, own int64) int64 { return max(p.Common-all, p.Of(m)-own) }
 
-// Weight returns a member's weight, which is 1 unless the genesis or a motion has set another.
-func (n *Network) Weight(m Member) int64 { return cmp.Or(n.weights.entries[m], 1) }
+// Weight returns the weight of a member's firm, which is 1 unless the genesis or a motion has set another.
+func (n *Network) Weight(m Member) int64 { return cmp.Or(n.weights.entries[n.Firm(m)], 1) }
 
 func (n *Network) indexWeights() error {
 	if !n.HoldsTheMarket() && (len(n.Weights) > 0 || n.BookTotal != 0) {
@@ -94,6 +94,9 @@ func (c SetWeight) apply(n *Network) error {
 	m, ok := n.Member(c.Member)
 	if !ok {
 		return fmt.Errorf("%+q is no member", c.Member)
+	}
+	if n.Firm(m) != m {
+		return fmt.Errorf("%+q is an account, and shares the portions of %+q", c.Member, n.FirmNamed(c.Member))
 	}
 	n.extraWeight += c.Weight - n.Weight(m)
 	n.weights.set(n.ConfigVersion, m, c.Weight)

@@ -25,7 +25,7 @@ const leaveForOthers = 4
 // to nothing once a league has used up the common half. So three eighths of the total go to whoever leaves four times its own count
 // free. All who keep asking end with the same, and there is room left for one who comes later. The last eighth is in equal portions.
 func (n *Network) IntakeShares() Division {
-	d := Divide(n.ObligationTotal, len(n.Members), n.Shards)
+	d := Divide(n.ObligationTotal, n.Firms(), n.Shards)
 	if n.HoldsTheMarket() {
 		d.Shared = d.Common * 3 / 4
 		d.Portion = max(1, d.Portion/4)
@@ -98,7 +98,7 @@ func (n *Network) SideLimit() int64 {
 // SideDivision returns each shard's part of the total of sides, with one sender's portion.
 func (n *Network) SideDivision(sender Member) Division {
 	if !n.LeavesSidesInBatches() {
-		return Divide(n.SideTotal, len(n.Members), n.Shards)
+		return Divide(n.SideTotal, n.Firms(), n.Shards)
 	}
 	onlyCommon := n.furtherSides() / 2
 	p := n.Portions(n.SideTotal-onlyCommon, n.Shards)

@@ -34,6 +34,12 @@ var changeForms = []changeForm{
 		key, err := parseKey(args[1], deploy.Description{Member: args[0]})
 		return protocol.ReplaceKey{Member: args[0], Key: key}, err
 	}},
+	{usage: "owner ACCOUNT FIRM", help: "make a member a firm's account; to move one, put replace-key first", parse: func(args []string) (protocol.Change, error) {
+		return protocol.SetOwner{Account: args[0], Owner: args[1]}, requireWord(args[1])
+	}},
+	{usage: "no-owner ACCOUNT", help: "make an account a member in its own right; put replace-key first", parse: func(args []string) (protocol.Change, error) {
+		return protocol.SetOwner{Account: args[0]}, nil
+	}},
 	{usage: "admit-venue VENUE KEY LIMIT", help: "admit a trading venue, which may save LIMIT obligations in a cycle", parse: func(args []string) (protocol.Change, error) {
 		key, badKey := parseKey(args[1], deploy.Description{Venue: args[0]})
 		limit, badLimit := strconv.ParseInt(args[2], 10, 64)
@@ -152,7 +158,7 @@ var changeForms = []changeForm{
 	}},
 }
 
-// requireWord refuses an empty argument, which would widen a release to all of a member's reservations.
+// requireWord refuses an empty argument, which would widen a release to all of a member's reservations, or leave an account without an owner.
 func requireWord(arg string) error {
 	if arg == "" {
 		return errors.New("the last argument is empty")

@@ -163,7 +163,7 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 	}
 	n.Proposers.listen()
 	n.forwarders = &forwarders{Self: self}
-	n.Orderer = &Orderer{logger: self.Log, callers: newCallers(func() int { return len(n.Net().Members) + len(n.Net().Venues) + 1 })}
+	n.Orderer = &Orderer{logger: self.Log, callers: newCallers(func() int { return n.Net().Firms() + len(n.Net().Venues) + 1 })}
 	n.Followers = newFollowers(self, n.Orderer, siblings)
 	self.Go(func(ctx context.Context) error { return n.Followers.moveHistory(ctx, n.Fetcher) })
 	self.Go(func(ctx context.Context) error { return n.Followers.expireHistory(ctx, n.Fetcher) })

@@ -79,11 +79,11 @@ func barsIn(net *latestConfig, amendments []protocol.Amendment, cycle uint64) (l
 		if a.Cycle <= cycle {
 			break
 		}
+		for _, m := range net.network().SuspendedBy(a) {
+			note(&last.members, int(m), a.Cycle)
+		}
 		for _, change := range a.Motion.Changes {
 			switch change := change.(type) {
-			case protocol.Suspend:
-				m, _ := net.network().Member(change.Member)
-				note(&last.members, int(m), a.Cycle)
 			case protocol.SuspendVenue:
 				venue, _ := net.network().Venue(change.Venue)
 				note(&last.venues, int(venue), a.Cycle)

@@ -120,7 +120,7 @@ func (c *Council) carryingIf(disturbed bool) carrying {
 	carry := carrying{cycles: uint64(c.rules.CarryCycles), swept: s.sweep.settled}
 	from := c.sparesFrom(disturbed)
 	if awaiting := c.due().queues().Awaiting(s.fit.Excluded, c.due().held, c.due().struck); from != sparesNone || len(awaiting) > 0 {
-		carry.spared, carry.crowded = c.due().spare(s.fit.Excluded, awaiting, from, protocol.Divide(c.rules.ObligationTotal, len(c.rules.Members), 1))
+		carry.spared, carry.crowded = c.due().spare(s.fit.Excluded, awaiting, from, c.rules.network())
 	}
 	return carry
 }
@@ -149,11 +149,13 @@ func (c carrying) apply(n *note, position int) {
 
 // places counts the spared obligations that members have signed, or those that venues have sent.
 type places struct {
+	rules    *protocol.Network
 	all      int64
-	byMember []int64
+	byMember []int64 // An account's are counted under its owner.
 }
 
 func (p *places) of(member protocol.Member) *int64 {
+	member = p.rules.Firm(member)
 	if missing := int(member) + 1 - len(p.byMember); missing > 0 {
 		p.byMember = append(p.byMember, make([]int64, missing)...)
 	}
@@ -244,8 +246,8 @@ func (d *due) applicant(short *netting.Shortfall, n *note, first []uint32, from 
 
 // spare chooses what a cycle spares, of those at some sorted positions, and then of all others from some first cycle on. It takes
 // all that have a place already, and the others oldest first while there is room. So lateness only ever adds to what is spared.
-func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, from uint64, room protocol.Division) (_ spared, crowded bool) {
-	var signed, bundled places
+func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, from uint64, rules *protocol.Network) (_ spared, crowded bool) {
+	signed, bundled, room := places{rules: rules}, places{rules: rules}, protocol.Divide(rules.ObligationTotal, rules.Firms(), 1)
 	applicants := d.applicants(shortfalls, first, from)
 	each := func(visit func(*applicant, *places)) {
 		for _, part := range applicants {

@@ -40,7 +40,7 @@ func WorstMemory(rules *protocol.Network) int64 {
 	// Each page may have a lot for every date, and those wait for half of the longest time on average.
 	pagesInDay := float64(rules.ObligationTotal*senderKinds(rules)) / protocol.PagePositions * dayMS / float64(rules.CycleMS)
 	lots := int64(min(float64(waiting), pagesInDay*dates*dates/2))
-	reservations := int64(len(rules.Members)) * protocol.MaxReservations
+	reservations := int64(rules.Firms()) * protocol.MaxReservations
 	book, names := fullestBook(rules), lots*lotNameBytes+waiting*markBytes
 	rowBytes := int64(bookRowBytes + savedRowBytes)
 	if rules.PacksSnapshots() {

@@ -15,10 +15,13 @@ func RoomOf(rules *protocol.Network) lots.Room {
 	if !rules.TakesTurns() {
 		return lots.Room{Total: math.MaxInt64}
 	}
-	room := lots.Room{Total: rules.BookLimit(), Signed: make([]int64, len(rules.Members)), FromVenue: make([]int64, len(rules.Members))}
+	room := lots.Room{Total: rules.BookLimit(), Rules: rules, Signed: make([]int64, len(rules.Members)), FromVenue: make([]int64, len(rules.Members))}
 	portions, venues := rules.Portions(room.Total, 1), int64(len(rules.Venues))
 	var kept int64
 	for member := range rules.Members {
+		if firm := rules.Firm(protocol.Member(member)); int(firm) != member {
+			continue
+		}
 		room.Signed[member] = portions.Of(protocol.Member(member))
 		room.FromVenue[member] = room.Signed[member] / 2 / max(1, venues)
 		kept += room.Signed[member] + venues*room.FromVenue[member]

@@ -61,6 +61,8 @@ func matter(change protocol.Change) any {
 		return protocol.SetTotal{Total: c.Total}
 	case protocol.SetWeight:
 		return protocol.SetWeight{Member: c.Member}
+	case protocol.SetOwner:
+		return protocol.SetOwner{Account: c.Account}
 	case protocol.ReplaceOperator:
 		return protocol.ReplaceOperator{Authority: c.Authority}
 	case protocol.SetIssuerKey:

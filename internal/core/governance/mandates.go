@@ -115,10 +115,20 @@ func (m *Mandates) Judge(net *protocol.Network, open uint64, mandate *protocol.M
 		return protocol.BadMandateNumber, false
 	case mandate.Number > last.Number+1:
 		return protocol.FutureMandate, false
-	case last.cycle == open && last.changes >= protocol.MandateQuota && !(live && mandate.Revoke):
+	case m.changesIn(net, open, venue, member) >= protocol.MandateQuota && !(live && mandate.Revoke):
 		return protocol.QuotaSpent, false
 	}
 	return protocol.OK, false
+}
+
+// changesIn counts how often a member's firm has changed its mandates to a venue in a cycle.
+func (m *Mandates) changesIn(net *protocol.Network, cycle uint64, venue protocol.Venue, member protocol.Member) int64 {
+	return net.SumOverFirm(member, func(account protocol.Member) int64 {
+		if last := m.Of(venue, account); last.cycle == cycle {
+			return int64(last.changes)
+		}
+		return 0
+	})
 }
 
 // These stand where a snapshot otherwise says whether a mandate is revoked. After extended, the allowance and the time come first.

@@ -26,7 +26,7 @@ func (s *Shard) saveAlike(a *answering, saved int, maybeSaved []bool) (next int)
 		a.taken.add(key)
 		numbers = binary.AppendUvarint(numbers, uint64(s.numberOfRow(next)))
 		s.countInStretch(&row, 0, false)
-		s.usage.add(row.Venue, *terms)
+		s.usage.add(s.net, row.Venue, *terms)
 		s.saved++
 	}
 	machine.PutEach(s.records, batch.keys[first*shortKeySize:next*shortKeySize], shortKeySize, numbers)

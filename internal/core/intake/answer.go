@@ -184,7 +184,7 @@ func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search)
 	for number, part := range a.saved.terms[before:] {
 		s.countInStretch(row, number, lasting && row.Timing.OfPart(number).Dated()) // The open of a repo may have no dates.
 		s.saved++
-		s.usage.add(row.bundledBy(), part)
+		s.usage.add(s.net, row.bundledBy(), part)
 	}
 	if parts := row.PartCount(); parts > 1 {
 		a.filing.Shaped = append(a.filing.Shaped, protocol.ShapedRow{Row: uint32(i), Parts: uint8(parts)})

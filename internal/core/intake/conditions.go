@@ -208,7 +208,7 @@ func (s *Shard) reached(first Ref, party protocol.Party, version uint64) (number
 	return before.number, replaced
 }
 
-// modificationCounts has, for each member, how many obligations it has modified in the open cycle.
+// modificationCounts has, for each firm, how many obligations it has modified in the open cycle.
 type modificationCounts map[protocol.Member]int64
 
 func (counts modificationCounts) append(b []byte) []byte {
@@ -231,9 +231,9 @@ func readModificationCounts(r *wire.Reader) modificationCounts {
 
 // modificationsLeft returns how many more obligations a member may modify in the open cycle, in this shard.
 func (s *Shard) modificationsLeft(member protocol.Member) int64 {
-	total := protocol.Divide(s.net.ChangeTotal(), len(s.net.Members), s.net.Shards)
+	total := protocol.Divide(s.net.ChangeTotal(), s.net.Firms(), s.net.Shards)
 	total.Portion = max(total.Portion, protocol.MaxParts)
-	own := s.modifiedBy[member]
+	own := s.modifiedBy[s.net.Firm(member)]
 	return min(max(protocol.MaxModifications/int64(s.net.Shards), protocol.MaxParts)-own, total.Room(int64(len(s.modified)), own))
 }
 
@@ -288,5 +288,5 @@ func (s *Shard) modify(row, trade *Row, first Ref, filing *Filing) {
 		s.modified = append(s.modified, m)
 		filing.Modified = append(filing.Modified, m)
 	}
-	s.modifiedBy[row.sender()] += int64(trade.changeableParts())
+	s.modifiedBy[s.net.Firm(row.sender())] += int64(trade.changeableParts())
 }

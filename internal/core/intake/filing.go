@@ -164,7 +164,7 @@ func (s *Shard) cancel(ref Ref, row *Row, signedIn uint32, filing *Filing) proto
 func (s *Shard) saveCancellation(ref Ref, trade *Row, filing *Filing) {
 	parts := trade.changeableParts()
 	if ref.Cycle < s.Open() {
-		s.usage.cancelled.add(trade.Buyer, trade.Seller, int64(parts))
+		s.usage.cancelled.add(s.net.Firm(trade.Buyer), s.net.Firm(trade.Seller), int64(parts))
 	}
 	if _, latest := s.net.Window(s.Open()); ref.Cycle < s.Open() || !s.cancelsEarly(trade, latest) {
 		s.freePlaces(trade, ref.Cycle)

@@ -54,15 +54,16 @@ func readPartyCounts(r *wire.Reader) partyCounts {
 	return c
 }
 
-// A quota is a shard's part of a limit for each member, and of a total.
+// A quota is a shard's part of a limit for each firm, and of a total. Owners change only at a cut, so a cycle's counts are kept by firm.
 type quota struct {
+	net   *protocol.Network
 	limit int64
 	total protocol.Division
 	// handedOn is more for whoever comes, within each member's share of it.
 	handedOn handedOn
 }
 
-// room returns how many more obligations between two members the total has room for.
+// room returns how many more obligations between two firms the total has room for.
 func (q *quota) room(used *partyCounts, buyer, seller protocol.Member) int64 {
 	room := q.total.Room(used.all, min(used.of(buyer), used.of(seller)))
 	if h := &q.handedOn; h.rows+h.spare > 0 {
@@ -84,22 +85,40 @@ func (s *Shard) partOf(limit int64) int64 {
 
 // headroom returns how many more obligations with each other a buyer and a seller may each be party to.
 func (q quota) headroom(used *partyCounts, buyer, seller protocol.Member) [2]int64 {
-	inTotal := q.room(used, buyer, seller)
-	return [2]int64{min(q.limit-used.of(buyer), inTotal), min(q.limit-used.of(seller), inTotal)}
+	buyer, seller = q.net.Firm(buyer), q.net.Firm(seller)
+	inTotal, times := q.room(used, buyer, seller), timesCounted(buyer, seller)
+	return [2]int64{min(q.limit-used.of(buyer), inTotal) / times, min(q.limit-used.of(seller), inTotal) / times}
+}
+
+// timesCounted returns how much an obligation between two firms adds to the count of each. A firm that trades with its own account is both parties.
+func timesCounted(buyer, seller protocol.Member) int64 {
+	if buyer == seller {
+		return 2
+	}
+	return 1
 }
 
 // refuses reports whether a trade would take either party over its limit, or has no room in the total. For
 // members that have used nothing, one trade is over neither, or else a large shape would wait for ever.
 func (q quota) refuses(used *partyCounts, trade *Row) bool {
-	parts := int64(trade.PartCount())
-	least, most := min(used.of(trade.Buyer), used.of(trade.Seller)), max(used.of(trade.Buyer), used.of(trade.Seller))
-	return most > 0 && most+parts > q.limit || least > 0 && parts > q.room(used, trade.Buyer, trade.Seller)
+	buyer, seller := q.net.Firm(trade.Buyer), q.net.Firm(trade.Seller)
+	parts := int64(trade.PartCount()) * timesCounted(buyer, seller)
+	least, most := min(used.of(buyer), used.of(seller)), max(used.of(buyer), used.of(seller))
+	return most > 0 && most+parts > q.limit || least > 0 && parts > q.room(used, buyer, seller)
 }
 
 // reached reports whether some trade of the largest shape may be refused.
 func (q quota) reached(used *partyCounts) bool {
 	room := max(q.total.Room(used.all, used.most), min(q.handedOn.least-used.most, q.total.Plus(q.handedOn.rows).Room(used.all, used.most)))
-	return used.most > 0 && (used.most+protocol.MaxParts > q.limit || protocol.MaxParts > room)
+	return used.most > 0 && (used.most+largestCount(q.net) > q.limit || largestCount(q.net) > room)
+}
+
+// largestCount returns the most that one trade can add to a firm's count.
+func largestCount(net *protocol.Network) int64 {
+	if net.Firms() < len(net.Members) {
+		return 2 * protocol.MaxParts
+	}
+	return protocol.MaxParts
 }
 
 // A usage counts what the open cycle has. The council must hold a whole cycle in
@@ -114,9 +133,9 @@ type usage struct {
 	cancelled partyCounts
 }
 
-func (u *usage) add(bundledBy protocol.Venue, terms netting.Obligation) {
+func (u *usage) add(net *protocol.Network, bundledBy protocol.Venue, terms netting.Obligation) {
 	if bundledBy == 0 {
-		u.signed.add(terms.Buyer, terms.Seller, 1)
+		u.signed.add(net.Firm(terms.Buyer), net.Firm(terms.Seller), 1)
 		return
 	}
 	u.byVenue[bundledBy]++
@@ -147,11 +166,11 @@ func readUsage(r *wire.Reader) usage {
 }
 
 func (s *Shard) obligationQuota() quota {
-	return quota{limit: s.limit(), total: s.net.IntakeShares(), handedOn: s.handedOnToMembers()}
+	return quota{net: s.net, limit: s.limit(), total: s.net.IntakeShares(), handedOn: s.handedOnToMembers()}
 }
 
 func (s *Shard) cancellationQuota() quota {
-	return quota{limit: s.partOf(s.net.CancellationLimit()), total: protocol.Divide(s.net.ChangeTotal(), len(s.net.Members), s.net.Shards)}
+	return quota{net: s.net, limit: s.partOf(s.net.CancellationLimit()), total: protocol.Divide(s.net.ChangeTotal(), s.net.Firms(), s.net.Shards)}
 }
 
 // limit returns this shard's part of each member's limit of new obligations.

@@ -27,7 +27,7 @@ type matching struct {
 	sweepFrom rowNumber
 	// unswept is zero unless that sweep has forgotten sides to drop. It is then one more than the last retention cut-off that left none.
 	unswept protocol.Date
-	// written counts, for each sender, its rows of the open cycle that left a record and saved no obligation.
+	// written counts, for each firm, its rows of the open cycle that left a record and saved no obligation.
 	written     map[protocol.Member]int64
 	mostWritten int64
 
@@ -324,7 +324,9 @@ func (s *Shard) judgeLateSide(row *Row, trade *savedTrade, early bool) sideRulin
 }
 
 // writesLeft bounds the disk that one sender can fill in a cycle with sides that it withdraws again.
-func (s *Shard) writesLeft(row *Row) int64 { return s.limit() - s.matching.written[row.sender()] }
+func (s *Shard) writesLeft(row *Row) int64 {
+	return s.limit() - s.matching.written[s.net.Firm(row.sender())]
+}
 
 // judgeWithdrawal answers OK if the side can never be matched from now on. A withdrawal that overtakes its side
 // is recorded too, so that a late copy of the side finds it.
@@ -409,7 +411,7 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 	case attachSide:
 		s.take(trail, row, s.numberOfRow(i))
 		s.end(0, row, ruling.answer)
-		s.matching.noteWritten(row.sender(), 1)
+		s.matching.noteWritten(s.net.Firm(row.sender()), 1)
 	case withdrawSide:
 		s.withdraw(row, trail, s.numberOfRow(i))
 	case withdrawSideEarly:
@@ -446,14 +448,14 @@ func (s *Shard) keep(row *Row, trail *sideTrail, number rowNumber, signedIn uint
 		m.whole.add(sideKeyOf(s.net, row), number, row.appendSigned(nil))
 	}
 	s.noteSide(SideKept, &u)
-	m.noteWritten(row.sender(), 1)
+	m.noteWritten(s.net.Firm(row.sender()), 1)
 }
 
 func (s *Shard) withdraw(row *Row, trail *sideTrail, number rowNumber) {
 	m := &s.matching
 	if trail.waiting == 0 {
 		s.take(trail, row, number)
-		m.noteWritten(row.sender(), 1)
+		m.noteWritten(s.net.Firm(row.sender()), 1)
 	} else if opposite := s.inSlot(row, trail.slot, row.Side.From.Other()); opposite.handle != 0 {
 		m.unmatched.mark(m.unmatched.at(opposite.handle), counterpartWithdrawn)
 	}

@@ -95,5 +95,5 @@ func shardsPart(net *protocol.Network, rows int64) int64 {
 
 // Callers returns how many may submit rows. The operators may too.
 func Callers(net *protocol.Network) int64 {
-	return int64(len(net.Members) + len(net.Venues) + protocol.Authorities)
+	return int64(net.Firms() + len(net.Venues) + protocol.Authorities)
 }

@@ -163,7 +163,7 @@ func (s *Shard) placesLeft(t protocol.Timing, venue protocol.Venue, buyer, selle
 	if !s.needsPlace(t) {
 		return [2]int64{math.MaxInt64, math.MaxInt64}
 	}
-	buyers, sellers := s.places.of(venue, buyer), s.places.of(venue, seller)
+	buyers, sellers := s.firmPlaces(venue, buyer), s.firmPlaces(venue, seller)
 	limit := s.partOf(s.net.DatedLimit)
 	var inTotal int64
 	if venue == 0 {
@@ -172,7 +172,27 @@ func (s *Shard) placesLeft(t protocol.Timing, venue protocol.Venue, buyer, selle
 	} else {
 		inTotal = s.venuePlacesLeft(venue)
 	}
-	return [2]int64{min(limit-buyers, inTotal), min(limit-sellers, inTotal)}
+	times := timesCounted(s.net.Firm(buyer), s.net.Firm(seller))
+	return [2]int64{min(limit-buyers, inTotal) / times, min(limit-sellers, inTotal) / times}
+}
+
+// firmPlaces returns how many places a member's firm holds. They are kept by member, so they follow an account to its next owner.
+func (s *Shard) firmPlaces(venue protocol.Venue, member protocol.Member) int64 {
+	return s.net.SumOverFirm(member, func(m protocol.Member) int64 { return s.places.of(venue, m) })
+}
+
+// mostPlaces returns no less than any firm's places, if that is within the largest trade of the limit.
+func (s *Shard) mostPlaces(venue protocol.Venue, limit int64) int64 {
+	most := s.places.open.lower(s.places.held.get(venue).most, s.places.open.held.get(venue).most)
+	if s.net.Firms() == len(s.net.Members) || most*(1+protocol.MaxClientAccounts)+largestCount(s.net) <= limit {
+		return most
+	}
+	for m := range protocol.Member(len(s.net.Members)) {
+		if len(s.net.AccountsOf(m)) > 0 {
+			most = max(most, s.firmPlaces(venue, m))
+		}
+	}
+	return most
 }
 
 func (s *Shard) venuePlacesLeft(venue protocol.Venue) int64 {
@@ -194,8 +214,8 @@ func (s *Shard) placesRunShort() bool {
 		if i > 0 {
 			inTotal = s.venuePlacesLeft(protocol.Venue(i))
 		}
-		most := s.places.open.lower(held.most, s.places.open.held.get(protocol.Venue(i)).most)
-		if held.all > 0 && min(s.partOf(s.net.DatedLimit)-most, inTotal) < protocol.MaxParts {
+		limit := s.partOf(s.net.DatedLimit)
+		if held.all > 0 && min(limit-s.mostPlaces(protocol.Venue(i), limit), inTotal) < largestCount(s.net) {
 			return true
 		}
 	}

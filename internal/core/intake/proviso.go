@@ -185,22 +185,22 @@ const (
 	aheadOfAll     = math.MaxUint32
 )
 
-func (r *Row) aheadCounter() protocol.Member {
+func (r *Row) aheadCounter(net *protocol.Network) protocol.Member {
 	if r.Side.From == protocol.BothParties {
 		return aheadOfVenues + protocol.Member(r.Venue)
 	}
-	return aheadOfMembers + r.sender()
+	return aheadOfMembers + net.Firm(r.sender())
 }
 
 // roomAhead returns how many more provisos, early withdrawals and early sides a row's sender may have saved in the open cycle, in this shard.
 func (s *Shard) roomAhead(row *Row) int64 {
-	total := protocol.Divide(s.net.ChangeTotal(), len(s.net.Members)+len(s.net.Venues), s.net.Shards)
+	total := protocol.Divide(s.net.ChangeTotal(), s.net.Firms()+len(s.net.Venues), s.net.Shards)
 	total.Portion = max(total.Portion, 1)
-	own := s.modifiedBy[row.aheadCounter()]
+	own := s.modifiedBy[row.aheadCounter(s.net)]
 	return min(protocol.MaxModifications/int64(s.net.Shards)-own, total.Room(s.modifiedBy[aheadOfAll], own))
 }
 
 func (s *Shard) countAhead(row *Row) {
-	s.modifiedBy[row.aheadCounter()]++
+	s.modifiedBy[row.aheadCounter(s.net)]++
 	s.modifiedBy[aheadOfAll]++
 }

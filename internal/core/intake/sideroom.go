@@ -1,12 +1,16 @@
 package intake
 
-// sideRoom returns how many more sides like this one its sender may surely have unmatched.
+import "korvane.example/korvane/protocol"
+
+// sideRoom returns how many more sides like this one its sender's firm may surely have unmatched.
 func (s *Shard) sideRoom(row *Row) int64 {
 	b := s.matching.unmatched
-	var own int64
-	if int(row.sender()) < len(b.bySender) {
-		own = b.bySender[row.sender()].counted
-	}
+	own := s.net.SumOverFirm(row.sender(), func(sender protocol.Member) int64 {
+		if int(sender) >= len(b.bySender) {
+			return 0
+		}
+		return b.bySender[sender].counted
+	})
 	room := min(s.net.SideLimit()-own, s.net.SideDivision(row.sender()).Room(int64(b.counted.Len()), own))
 	if row.TradeID != "" {
 		return room

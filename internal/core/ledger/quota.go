@@ -9,7 +9,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Every ledger transaction that a ledger answers is recorded for good, even a refusal, so each member has a quota
+// Every ledger transaction that a ledger answers is recorded for good, even a refusal, so each firm has a quota
 // of transfers. The ledger has no clock. It renews the quotas at each commit, or at each balance check during a
 // halt. The issuer's quota is far larger, and is renewed only in part each time.
 
@@ -23,7 +23,7 @@ func (l *Ledger) Postponed(o *protocol.Transaction) bool {
 		return l.issuerUsage >= l.issuerQuota
 	}
 	payer, isMember := l.net.Member(o.From)
-	return isMember && l.usage[payer] >= protocol.TransferQuota
+	return isMember && l.usage[l.net.Firm(payer)] >= protocol.TransferQuota
 }
 
 // charge counts the weight of a ledger transaction's record against its signer's quota.
@@ -32,7 +32,7 @@ func (l *Ledger) charge(o *protocol.Transaction) {
 	if o.Kind != protocol.Transfer {
 		l.issuerUsage += uint64(weight)
 	} else if payer, isMember := l.net.Member(o.From); isMember {
-		l.usage.Add(payer, weight)
+		l.usage.Add(l.net.Firm(payer), weight)
 	}
 }
 
@@ -52,7 +52,7 @@ func (l *Ledger) takeRoom(o *protocol.Transaction, postings []protocol.Leg) bool
 		return false
 	}
 	if isMember {
-		l.usage.Add(payer, protocol.OpeningWeight*openings)
+		l.usage.Add(l.net.Firm(payer), protocol.OpeningWeight*openings)
 	}
 	return true
 }
@@ -78,7 +78,7 @@ func (l *Ledger) takeRoomByPayments(o *protocol.Transaction, payer protocol.Memb
 	for _, account := range firsts {
 		l.records.Put(paidKey(payer, account), nil)
 	}
-	l.usage.Add(payer, protocol.OpeningWeight*len(firsts))
+	l.usage.Add(l.net.Firm(payer), protocol.OpeningWeight*len(firsts))
 	return true
 }
 

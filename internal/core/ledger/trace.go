@@ -26,7 +26,7 @@ type untimedInstruction struct{ number, height uint64 }
 // Those that wait for a lock may be answered at any time, and so keep their room.
 func (l *Ledger) traceIsFull(o *protocol.Transaction) bool {
 	room := protocol.MaxTracedPayments
-	if payer, isMember := l.net.Member(o.From); isMember && l.usage[payer] >= tracedFloor {
+	if payer, isMember := l.net.Member(o.From); isMember && l.usage[l.net.Firm(payer)] >= tracedFloor {
 		room /= 2
 	}
 	return len(l.trace.Payments)+len(l.waiting.transactions) >= room

@@ -14,8 +14,10 @@ import (
 // has more places left. Those that find a place are tried. The others are the excess, which takes turns at the rest of the total.
 type Room struct {
 	Total int64
-	// Each member has a portion for what it signs, and another for each venue. Together they are less than Total.
+	// Each firm has a portion for what it signs, and another for each venue. Together they are less than Total.
 	Signed, FromVenue []int64
+	// Rules say whose portions an account uses. Without them there are no accounts.
+	Rules *protocol.Network
 }
 
 // places is what is left of a Room.
@@ -36,6 +38,10 @@ type claim struct {
 func (p *places) take(c claim) bool {
 	if p.left[c.venue] == nil {
 		p.left[c.venue] = slices.Clone(p.FromVenue)
+	}
+	if p.Rules != nil {
+		c.buyer = p.Rules.Firm(c.buyer)
+		c.seller = p.Rules.Firm(c.seller)
 	}
 	left, party := p.left[c.venue], c.buyer
 	if left[c.seller] > left[party] {

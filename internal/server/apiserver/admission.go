@@ -219,8 +219,9 @@ func (v *visit) begin(r *http.Request) (io.Reader, error) {
 	} else if reason := v.admissionFilter.check(m); reason != protocol.OK {
 		return nil, api.Error(reason)
 	} else {
-		refusal := v.findRoom(m.Member, r.URL.Path)
-		v.giveWay(r.Context(), m.Member) // A refusal waits too, or its caller would be back at once.
+		firm := v.admissionFilter.scheduler.firmOf(m.Member)
+		refusal := v.findRoom(firm, r.URL.Path)
+		v.giveWay(r.Context(), firm) // A refusal waits too, or its caller would be back at once.
 		if refusal != nil {
 			return nil, refusal
 		}

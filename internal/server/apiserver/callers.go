@@ -45,7 +45,7 @@ func checkCall(ctx context.Context, n *replica.Node, check func(*pb.Pass) protoc
 		return api.Error(protocol.TooLarge)
 	}
 	if v := visitOf(ctx); !v.known { // Its auth token did not come first.
-		if !v.identify(authToken.GetMember()) {
+		if !v.identify(n.Net().FirmNamed(authToken.GetMember())) {
 			return api.Error(protocol.RetryLater)
 		}
 		v.giveWay(ctx, v.member)

@@ -43,6 +43,7 @@ func NewPool[Row, Result any](cores *Cores, work func([]Row) []Result, spoils fu
 
 // Do returns a result for each row.
 func (p *Pool[Row, Result]) Do(caller string, rows []Row) []Result {
+	caller = p.cores.processor.firmOf(caller)
 	var results []Result
 	if batch, first := p.join(caller, rows); batch == nil {
 		results = Map(p.cores, caller, rows, p.work)

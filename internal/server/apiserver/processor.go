@@ -25,6 +25,8 @@ type processor struct {
 	slots int
 	// readSlots is how many of those the classes of reads share.
 	readSlots int
+	// firmOf says whose share a caller uses.
+	firmOf func(caller string) string
 
 	mu               sync.Mutex
 	running, reading int
@@ -65,6 +67,7 @@ type coreTurn struct {
 
 func newProcessor(cores int) *processor {
 	p := &processor{cores: cores, slots: max(1, cores-max(1, cores/8)), readSlots: max(1, cores/readersPart)}
+	p.firmOf = func(caller string) string { return caller }
 	for i, class := range classes {
 		most := min(max(1, int(class.share*float64(cores))), p.slots)
 		p.classes[i] = Cores{
@@ -143,6 +146,7 @@ func (c *Cores) take(ctx context.Context, caller string) (coreTurn, error) {
 
 // user needs the lock.
 func (c *Cores) user(caller string) *coreUser {
+	caller = c.processor.firmOf(caller)
 	u := c.users[caller]
 	if u == nil {
 		if len(c.users) >= maxUsers {

@@ -28,6 +28,7 @@ type Queue struct {
 	node       *replica.Node
 	check      func() func(*pb.Pass) protocol.Reason
 	rightOfWay *rightOfWay
+	firmOf     func(caller string) string
 	// streams is nil unless the room is for calls that last as long as their callers like. Such a room is never full, or a few
 	// members could fill it once and keep everybody else out for good. Instead the member with the most loses its oldest.
 	streams *eviction.Pool
@@ -46,7 +47,7 @@ func (q *Queue) Enter(ctx context.Context, authToken *pb.Pass, rows, maxRows int
 	if err := checkCall(ctx, q.node, q.check(), authToken, rows, maxRows); err != nil {
 		return nil, err
 	}
-	return q.enter(ctx, visitOf(ctx), authToken.GetMember(), max(rows, minCost))
+	return q.enter(ctx, visitOf(ctx), q.firmOf(authToken.GetMember()), max(rows, minCost))
 }
 
 func (q *Queue) enter(ctx context.Context, v *visit, caller string, rows int) (leave func(), err error) {
@@ -126,7 +127,7 @@ func (q *Queue) note(v *visit, f *flow, rows int, release func()) *admission {
 
 // Lengthen counts more rows against a caller who has entered, until its response has been sent. They take no room from others.
 func (q *Queue) Lengthen(ctx context.Context, authToken *pb.Pass, rows int) error {
-	return q.lengthen(visitOf(ctx), authToken.GetMember(), rows)
+	return q.lengthen(visitOf(ctx), q.firmOf(authToken.GetMember()), rows)
 }
 
 func (q *Queue) lengthen(v *visit, caller string, rows int) error {

@@ -138,7 +138,7 @@ func Decide[R Row, M Decider[R, Out], Out any](ctx context.Context, n *replica.N
 		}
 		if len(entry.Items) > 0 {
 			submitted = true
-			_ = n.Orderer.SubmitFor(caller.token.Member, entry) // if the pool is full, the next turn tries again
+			_ = n.Orderer.SubmitFor(n.Net().FirmNamed(caller.token.Member), entry) // if the pool is full, the next turn tries again
 		}
 	}
 	await := func(ctx context.Context) (err error) {

@@ -25,7 +25,9 @@ type Scheduler struct {
 
 // NewScheduler returns the scheduler of a node that has yet to run.
 func NewScheduler(n *replica.Node) *Scheduler {
-	return newScheduler(n, runtime.GOMAXPROCS(0))
+	s := newScheduler(n, runtime.GOMAXPROCS(0))
+	s.processor.firmOf = func(caller string) string { return n.Net().FirmNamed(caller) }
+	return s
 }
 
 func newScheduler(n *replica.Node, cores int) *Scheduler {
@@ -33,7 +35,7 @@ func newScheduler(n *replica.Node, cores int) *Scheduler {
 	s := &Scheduler{node: n, processor: p, rightOfWay: &rightOfWay{floods: newFloods(), hush: p.hushFor}}
 	s.checkPause.checks = s.Cores(Checking)
 	for room, r := range rooms {
-		q := &Queue{node: n, rightOfWay: s.rightOfWay, fair: newFairQueue(Room(room).bounds(p.slots))}
+		q := &Queue{node: n, rightOfWay: s.rightOfWay, firmOf: s.firmOf, fair: newFairQueue(Room(room).bounds(p.slots))}
 		q.check = sync.OnceValue(func() func(*pb.Pass) protocol.Reason { return r.audience.check(n) })
 		if r.ofStreams {
 			q.streams = eviction.NewPool(r.size / minCost)
@@ -42,6 +44,9 @@ func newScheduler(n *replica.Node, cores int) *Scheduler {
 	}
 	return s
 }
+
+// firmOf returns the name under which a caller's calls are counted. A firm's accounts share all that it has.
+func (s *Scheduler) firmOf(caller string) string { return s.processor.firmOf(caller) }
 
 // Queue returns the way into a room.
 func (s *Scheduler) Queue(room Room) *Queue { return s.queues[room] }

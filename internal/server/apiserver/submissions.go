@@ -85,6 +85,7 @@ func (q *Submissions) Enter(ctx context.Context, request *pb.SubmitRequest, rows
 
 func (q *Submissions) awaitTurn(ctx context.Context, request *pb.SubmitRequest, sent *api.Rows, isVenue bool) (*Turn, error) {
 	rows, member := max(sent.Len(), minCost), request.Pass.GetMember()
+	firm := q.firmOf(member)
 	defer q.meter.Report(member, request.BacklogRows, time.Duration(request.BacklogMs)*time.Millisecond)
 
 	q.mu.Lock()
@@ -94,13 +95,13 @@ func (q *Submissions) awaitTurn(ctx context.Context, request *pb.SubmitRequest, 
 		q.meter.Refuse(member)
 		return nil, api.RetryLater(slowFor)
 	}
-	q.fair.weigh(member, isVenue)
+	q.fair.weigh(firm, isVenue)
 	spacing := q.crowd.called(member, now)
 	q.mu.Unlock()
 	v := visitOf(ctx)
 	v.furtherParts += sent.FurtherParts
 	turn := &Turn{Spacing: spacing}
-	stay, err := q.admit(ctx, v, member, rows, func() int { return turn.Ordered })
+	stay, err := q.admit(ctx, v, firm, rows, func() int { return turn.Ordered })
 	if err != nil {
 		q.meter.Refuse(member)
 		return nil, err

@@ -169,7 +169,7 @@ func (s *mandateService) order(ctx context.Context, call *mandateCall, now *mand
 			}
 		}
 		if len(entry) > 0 {
-			_ = s.node.Orderer.SubmitFor(call.caller, machine.MandatesEntry(entry...)) // if the pool is full, the next turn tries again
+			_ = s.node.Orderer.SubmitFor(s.node.Net().FirmNamed(call.caller), machine.MandatesEntry(entry...)) // if the pool is full, the next turn tries again
 		}
 	}
 	_ = apiserver.Insist(ctx, submit, func(ctx context.Context) error { // It fails only with its context, which never ends.

@@ -102,7 +102,7 @@ func (s *service) proveCommit(ctx context.Context, caller string, cycle uint64) 
 		path := outcome.CommitsIn(records).Prove(cycle-1, commits.Size).Path
 		return protocol.CommitProof{Proposal: committed.Proposal, Handover: epoch, Path: path}, nil
 	}
-	message := s.certifier.prove(ctx, caller, committed.Instruction, protocol.Certificate{Digest: committed.Digest, Verdict: protocol.Commit})
+	message := s.certifier.prove(ctx, s.node.Net().FirmNamed(caller), committed.Instruction, protocol.Certificate{Digest: committed.Digest, Verdict: protocol.Commit})
 	if message == nil {
 		return protocol.CommitProof{}, api.Error(protocol.NotReady)
 	}

@@ -27,7 +27,7 @@ func ledgersOf(requests []*pb.ReservationRequest) ledgerSet {
 // backlogged reports whether more than limit requests await one of these ledgers, and a signer of the new ones has more than an
 // equal part of that limit there. Other members are let in, or a Byzantine authority could starve them all by keeping up a backlog.
 func (l ledgerSet) backlogged(c *council.Council, requests []protocol.Request, limit int) bool {
-	equalPart := limit / max(1, len(c.Network().Members))
+	equalPart := limit / max(1, c.Network().Firms())
 	at := func(ledger protocol.Group) bool {
 		hasEnough := func(q protocol.Request) bool { return c.Reservations().OpenRequestsBy(q.Signer(), ledger) > equalPart }
 		return c.Reservations().OpenRequestsAt(ledger) > limit && slices.ContainsFunc(requests, hasEnough)

@@ -73,7 +73,7 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 			Verdict: pb.Verdict(a.Verdict), Cause: string(a.Cause),
 		}
 		proofs.Go(func() {
-			attempt.Certificate = s.certifier.prove(ctx, request.Pass.Member, a.Instruction, protocol.Certificate{Digest: a.Digest, Verdict: a.Verdict})
+			attempt.Certificate = s.certifier.prove(ctx, s.node.Net().FirmNamed(request.Pass.Member), a.Instruction, protocol.Certificate{Digest: a.Digest, Verdict: a.Verdict})
 		})
 		response.Attempts = append(response.Attempts, attempt)
 	}
@@ -170,6 +170,6 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	certificate := protocol.Certificate{Digest: s.node.Net().ReservationDigest(&r.Request), Verdict: r.Verdict}
 	return &pb.GetReservationResponse{
 		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request), SinceCycle: r.Since,
-		Verdict: pb.Verdict(r.Verdict), Certificate: s.certifier.prove(ctx, request.Pass.Member, r.Instruction, certificate),
+		Verdict: pb.Verdict(r.Verdict), Certificate: s.certifier.prove(ctx, s.node.Net().FirmNamed(request.Pass.Member), r.Instruction, certificate),
 	}, nil
 }

@@ -62,7 +62,7 @@ func newUnsettledPages(s *scheduler, feeds shards.Feeds) *unsettledPages {
 // lacks, since every shard can have five holders though no three authorities have them all.
 func (p *unsettledPages) get(ctx context.Context, q shards.UnsettledRequest) (shards.UnsettledPage, error) {
 	data, err := patiently(ctx, func() ([]byte, error) {
-		return p.callers.do(ctx, q.Caller, func() ([]byte, error) {
+		return p.callers.do(ctx, p.node.Net().FirmNamed(q.Caller), func() ([]byte, error) {
 			data, err := p.own(ctx, q)
 			if !errors.Is(err, shards.ErrNotHeld) {
 				return data, err
@@ -79,7 +79,7 @@ func (p *unsettledPages) get(ctx context.Context, q shards.UnsettledRequest) (sh
 // sums is get for the sums of all the pages, or how far the shard has come with them. It fails with [shards.ErrNotHeld] if the authority lacks the shard.
 func (p *unsettledPages) sums(ctx context.Context, q shards.UnsettledRequest) (feed.Sums, error) {
 	data, err := patiently(ctx, func() ([]byte, error) {
-		return p.callers.do(ctx, q.Caller, func() ([]byte, error) { return p.own(ctx, q) })
+		return p.callers.do(ctx, p.node.Net().FirmNamed(q.Caller), func() ([]byte, error) { return p.own(ctx, q) })
 	})
 	if err != nil {
 		return feed.Sums{}, err
@@ -143,5 +143,5 @@ func (p *unsettledPages) servePeer(peer protocol.NodeID, request []byte) ([]byte
 	q.Caller = "\x00" + peer.String() // No member has such a name.
 	ctx, cancel := context.WithTimeout(context.Background(), shards.UnsettledTimeout)
 	defer cancel()
-	return p.callers.do(ctx, q.Caller, func() ([]byte, error) { return p.own(ctx, q) })
+	return p.callers.do(ctx, p.node.Net().FirmNamed(q.Caller), func() ([]byte, error) { return p.own(ctx, q) })
 }

@@ -142,15 +142,15 @@ func placeOf(o *protocol.Obligation) protocol.SideID {
 	return protocol.SideID{Identity: o.Identity}
 }
 
-func exemptionOf(o *protocol.Obligation) exemption {
+func exemptionOf(net *protocol.Network, o *protocol.Obligation) exemption {
 	if o.OneSided() {
-		sender := o.Sender() // It must not take up the counterparty's places.
+		sender := net.FirmNamed(o.Sender()) // It must not take up the counterparty's places.
 		return exemption{parts: int64(o.PartCount()), limited: [2]string{sender, sender}}
 	}
 	if o.FromVenue() {
 		return exemption{parts: int64(o.PartCount()), limited: [2]string{o.Venue, o.Venue}}
 	}
-	return exemption{parts: int64(o.PartCount()), limited: [2]string{o.Buyer, o.Seller}}
+	return exemption{parts: int64(o.PartCount()), limited: [2]string{net.FirmNamed(o.Buyer), net.FirmNamed(o.Seller)}}
 }
 
 // exemptPlaces returns how many exemptions may be under way, for a caller with this allowance to be given another.
@@ -207,14 +207,14 @@ func (l *lastPlaces) give(caller string, places, saved int64) {
 // An identity has one place, since one saved cancellation would leave both an obligation and its cancellation with nothing to save.
 // A member has places for half of its headroom, since one saved obligation takes headroom from two members.
 // A shaped trade takes one of those places for each of its parts. All callers together have no more than the given places.
-func (d *batcher) exempt(p *parcel, o *protocol.Obligation, headroom [2]int64, places int64) bool {
+func (d *batcher) exempt(net *protocol.Network, p *parcel, o *protocol.Obligation, headroom [2]int64, places int64) bool {
 	c := &d.exemptions
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if int64(len(c.identities)) >= places {
 		return false
 	}
-	e := exemptionOf(o)
+	e := exemptionOf(net, o)
 	if c.identities[placeOf(o)].parts > 0 || 2*(c.byParty[e.limited[0]]+e.parts-1) >= headroom[0] || 2*(c.byParty[e.limited[1]]+e.parts-1) >= headroom[1] {
 		return false
 	}
@@ -307,7 +307,7 @@ func (d *batcher) admit(call *screening, shard *intake.Shard, p *parcel, o *prot
 		return protocol.VenueLimit
 	case reason == protocol.FutureTradeDate && call.awaitsCut(o.TradeDate):
 		return protocol.ObligationLimit
-	case saves && d.exempt(p, o, shard.Headroom(o), exemptPlaces(call.allowance, originLeft)):
+	case saves && d.exempt(call.net, p, o, shard.Headroom(o), exemptPlaces(call.allowance, originLeft)):
 	case call.usable > 0:
 		call.usable--
 		call.allowance--
@@ -327,7 +327,7 @@ func (d *batcher) exemptLast(call *screening, p *parcel, o *protocol.Obligation,
 	if !d.lastPlaces.take(call.net, call.caller, originLeft) {
 		return false
 	}
-	if !d.exempt(p, o, headroom, originLeft-1) {
+	if !d.exempt(call.net, p, o, headroom, originLeft-1) {
 		d.lastPlaces.give(call.caller, 1, 1)
 		return false
 	}

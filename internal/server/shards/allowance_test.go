@@ -57,15 +57,15 @@ func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
 	var first, second parcel
 	ample := [2]int64{100, 100}
 	row := protocol.Obligation{Identity: protocol.Identity{Buyer: "ada", Seller: "bob", TradeID: "1"}}
-	if !d.exempt(&first, &row, ample, math.MaxInt64) || d.exempt(&first, &row, ample, math.MaxInt64) || d.exempt(&second, &row, ample, math.MaxInt64) || d.exempt(&second, new(row.Cancellation()), ample, math.MaxInt64) {
+	if !d.exempt(new(protocol.Network), &first, &row, ample, math.MaxInt64) || d.exempt(new(protocol.Network), &first, &row, ample, math.MaxInt64) || d.exempt(new(protocol.Network), &second, &row, ample, math.MaxInt64) || d.exempt(new(protocol.Network), &second, new(row.Cancellation()), ample, math.MaxInt64) {
 		t.Error("the row was kept out, or a copy or its cancellation was let in beside it")
 	}
 	d.release(first.exemptions)
-	if !d.exempt(&second, &row, ample, math.MaxInt64) {
+	if !d.exempt(new(protocol.Network), &second, &row, ample, math.MaxInt64) {
 		t.Error("the row cannot be sent again after its batch was given up")
 	}
 	d.release(second.exemptions)
-	if !d.exempt(&second, new(row.Cancellation()), ample, math.MaxInt64) {
+	if !d.exempt(new(protocol.Network), &second, new(row.Cancellation()), ample, math.MaxInt64) {
 		t.Error("the cancellation cannot follow the row")
 	}
 }
@@ -86,7 +86,7 @@ func TestRacingAnotherAuthorityCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 		obligation := w.NewTrade("ada", "bob", "GILT", 1, 1)
 		cancellation := w.Obligation(obligation.Cancellation())
 		for _, row := range []protocol.Obligation{obligation, cancellation} {
-			if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row), math.MaxInt64) {
+			if _, saves := shard.Preview(&row, 0); saves && d.exempt(new(protocol.Network), &p, &row, shard.Headroom(&row), math.MaxInt64) {
 				admitted = append(admitted, row)
 			}
 		}
@@ -116,7 +116,7 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 	var admitted []protocol.Obligation
 	for _, buyer := range slices.Repeat([]string{"ada", "bob"}, 5*limit) {
 		row := w.NewTrade(buyer, "cyd", "GILT", 1, 1)
-		if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row), math.MaxInt64) {
+		if _, saves := shard.Preview(&row, 0); saves && d.exempt(new(protocol.Network), &p, &row, shard.Headroom(&row), math.MaxInt64) {
 			admitted = append(admitted, row)
 		}
 	}
@@ -128,7 +128,7 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 		t.Errorf("%d rows were let in, and the budget went from %d to %d", len(admitted), before, left)
 	}
 	cancellation := w.Obligation(retried.Cancellation())
-	if !d.exempt(&p, &cancellation, shard.Headroom(&cancellation), math.MaxInt64) {
+	if !d.exempt(new(protocol.Network), &p, &cancellation, shard.Headroom(&cancellation), math.MaxInt64) {
 		t.Error("a member at its limit cannot cancel")
 	}
 }
@@ -165,7 +165,7 @@ func TestRowsThatMissTheirCutOffCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 		for _, id := range tradeIDs {
 			row := trade.AsSide(protocol.BuyerParty, id)
 			row.TradeID = id
-			if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row), exemptPlaces(allowance, shard.NoOpRowsLeft(0))) {
+			if _, saves := shard.Preview(&row, 0); saves && d.exempt(new(protocol.Network), &p, &row, shard.Headroom(&row), exemptPlaces(allowance, shard.NoOpRowsLeft(0))) {
 				admitted = append(admitted, row)
 			}
 		}

@@ -166,10 +166,11 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		response.Answers[row] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, reason), "")}
 	})
 	var sent []parcel
-	allowance := s.allowances.left(request.Pass.Member, time.Now())
+	firm := net.FirmNamed(request.Pass.Member)
+	allowance := s.allowances.left(firm, time.Now())
 	for shard := range parcels {
 		for _, p := range parcels[shard] {
-			allowance = s.set.batchers[shard].screen(&p, call, request.Pass.Member, allowance, func(row int, reason protocol.Reason) {
+			allowance = s.set.batchers[shard].screen(&p, call, firm, allowance, func(row int, reason protocol.Reason) {
 				response.Answers[row] = &pb.Answer{Refusal: api.Refusal(reason, "")}
 			})
 			if len(p.rows) == 0 {
@@ -193,12 +194,12 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		var saved, ordered, overtaken int
 		for _, p := range sent {
 			<-p.batch.done
-			p.batcher.finish(&p, request.Pass.Member, p.saved()+p.overtaken())
+			p.batcher.finish(&p, firm, p.saved()+p.overtaken())
 			ordered += len(p.rows)
 			overtaken += p.overtaken()
 			saved += p.saved()
 		}
-		s.allowances.charge(request.Pass.Member, saved, ordered-saved-overtaken, time.Now())
+		s.allowances.charge(firm, saved, ordered-saved-overtaken, time.Now())
 		answered()
 		err := forwarded()
 		turn.Ordered = ordered + attested(response, rows.away)

@@ -87,7 +87,7 @@ func (v *verdicts) cycles() (closed, settled uint64) {
 // statuses says what had become, by a settled cycle, of some saved obligations which are all dated or all not. A caller has one place in the line for
 // lists that must be fetched, so its questions about old cycles hold up others by one list at most.
 func (v *verdicts) statuses(ctx context.Context, caller string, settled uint64, refs []intake.Ref, dated bool) ([]outcome.Status, error) {
-	known, _ := v.inLine.LoadOrStore(caller, make(chan struct{}, 1))
+	known, _ := v.inLine.LoadOrStore(v.net().FirmNamed(caller), make(chan struct{}, 1))
 	place := known.(chan struct{})
 	inTurn := func(fetch func() (outcome.Outcomes, error)) (outcome.Outcomes, error) {
 		select {

@@ -21,8 +21,8 @@ type dateBook struct {
 	cutoffMS, nextMS int64
 	turns            turnBook
 	// open counts the dated obligations that the cycle leaves open, and grown has the parties to the new ones.
-	open  map[datedParty]int64
-	grown map[datedParty]bool
+	open  map[shardParty]int64
+	grown map[shardParty]bool
 	// signed and bundled count the same obligations against the members' total, and against the venues'.
 	signed, bundled totalBook
 }
@@ -63,6 +63,12 @@ type datedParty struct {
 	venue  protocol.Venue
 }
 
+// A shardParty is a firm in one shard, or in version 1, where the council counts, in them all.
+type shardParty struct {
+	datedParty
+	shard uint16
+}
+
 // begin turns to a cycle that has been cut, given the latest configuration version.
 func (b *dateBook) begin(net *protocol.Network, cycle uint64) {
 	rules := net.ForCycle(cycle, b.rules)
@@ -70,7 +76,7 @@ func (b *dateBook) begin(net *protocol.Network, cycle uint64) {
 	if b.placedFrom == 0 && rules.HoldsTheMarket() {
 		b.placedFrom = cycle
 	}
-	*b = dateBook{placedFrom: b.placedFrom, rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}, turns: b.turns}
+	*b = dateBook{placedFrom: b.placedFrom, rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[shardParty]int64{}, grown: map[shardParty]bool{}, turns: b.turns}
 	b.cutoffMS = rules.Cutoff(cycle).UnixMilli()
 	b.nextMS = next.UnixMilli()
 }
@@ -118,7 +124,10 @@ func (b *dateBook) take(d *due, status outcome.Status) error {
 		b.bundled.take(isNew, int(d.venue))
 	}
 	for _, member := range [...]protocol.Member{d.buyer, d.seller} {
-		party := datedParty{member: member, venue: d.venue}
+		party := shardParty{datedParty: datedParty{member: b.rules.Firm(member), venue: d.venue}}
+		if b.placedFrom > 0 {
+			party.shard = d.ref.Shard
+		}
 		b.open[party]++
 		if isNew {
 			b.grown[party] = true
@@ -127,11 +136,11 @@ func (b *dateBook) take(d *due, status outcome.Status) error {
 	return nil
 }
 
-// close checks that the cycle has taken nobody over the limit. A member may be above one that has been lowered.
+// close checks that the cycle has taken nobody over the limit. A firm may be above one that has been lowered, or once it has been given an account.
 func (b *dateBook) close() error {
 	limit := b.rules.DatedLimit
 	if shards := int64(b.rules.Shards); b.placedFrom > 0 {
-		limit = (limit + shards - 1) / shards * shards
+		limit = (limit + shards - 1) / shards
 	}
 	for party := range b.grown {
 		if b.open[party] > limit {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/core/council/outcome"
@@ -127,14 +128,9 @@ func (b *repoBook) bars(d *due) (must, may bool) {
 	must = rules.Bars(d.buyer, d.seller, moved) != protocol.OK
 	may = must
 	for _, a := range b.latest.Amendments()[rules.ConfigVersion:] {
-		for _, change := range a.Motion.Changes {
-			switch change := change.(type) {
-			case protocol.Suspend:
-				may = may || change.Member == rules.MemberName(d.buyer) || change.Member == rules.MemberName(d.seller)
-			case protocol.Delist:
-				may = may || change.ISIN == rules.AssetName(moved)
-			}
-		}
+		suspended := b.latest.SuspendedBy(a)
+		may = may || slices.Contains(suspended, d.buyer) || slices.Contains(suspended, d.seller) ||
+			slices.Contains(a.Motion.Changes, protocol.Change(protocol.Delist{ISIN: rules.AssetName(moved)}))
 	}
 	return must, may
 }

@@ -67,7 +67,7 @@ func (b *tryBook) begin(rules *protocol.Network, cycle, closedAtAttempt uint64, 
 	b.late = late
 	b.reprieve = rules.Reprieves() && disturbed && !late
 	b.carry = uint64(rules.CarryCycles)
-	b.room = protocol.Divide(rules.ObligationTotal, len(rules.Members), 1)
+	b.room = protocol.Divide(rules.ObligationTotal, rules.Firms(), 1)
 	b.lastCommit = b.block
 	switch {
 	case late && !may:

@@ -44,8 +44,8 @@ func (b *dateBook) dealTurns(open []due) {
 		if int64(len(open)) <= room.Total {
 			continue
 		}
-		party := datedParty{member: d.buyer, venue: d.venue}
-		if seller := (datedParty{member: d.seller, venue: d.venue}); left(seller) > left(party) {
+		party := datedParty{member: b.rules.Firm(d.buyer), venue: d.venue}
+		if seller := (datedParty{member: b.rules.Firm(d.seller), venue: d.venue}); left(seller) > left(party) {
 			party = seller
 		}
 		if left(party) > 0 {

@@ -104,10 +104,10 @@ func (d Desk) askReminded(ledger protocol.Group) {
 		if !o.queued || !o.blocked || !s.reminded[d.accountOf(&o.request)] {
 			continue
 		}
-		if account := d.accountOf(&o.request); o.behind < s.LatestVerdict() || d.usage[account.Member()] >= protocol.RequestQuota {
+		if account := d.accountOf(&o.request); o.behind < s.LatestVerdict() || d.usage[d.net().Firm(account.Member())] >= protocol.RequestQuota {
 			delete(s.reminded, account)
 		} else {
-			d.usage.Add(account.Member(), 1)
+			d.usage.Add(d.net().Firm(account.Member()), 1)
 			d.askOnceMore(s, o)
 		}
 	}

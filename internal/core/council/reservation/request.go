@@ -83,7 +83,7 @@ func (d Desk) Postponed(q *protocol.Request) bool {
 		return false
 	}
 	signer, isMember := d.net().Member(q.Signer())
-	return isMember && d.usage[signer] >= protocol.RequestQuota && (q.Action.Reserves() || d.refusal(q) != protocol.OK)
+	return isMember && d.usage[d.net().Firm(signer)] >= protocol.RequestQuota && (q.Action.Reserves() || d.refusal(q) != protocol.OK)
 }
 
 // request takes a new request that is good in itself. Of a draw and a release, whichever is first in the log stands.
@@ -95,7 +95,7 @@ func (d Desk) request(q *protocol.Request) {
 	reason := d.refusal(q)
 	if q.Action.Reserves() || reason != protocol.OK {
 		signer, _ := d.net().Member(q.Signer())
-		d.usage.Add(signer, 1)
+		d.usage.Add(d.net().Firm(signer), 1)
 	}
 	switch {
 	case reason != protocol.OK:
@@ -124,7 +124,10 @@ func (d Desk) refusal(q *protocol.Request) protocol.Reason {
 	}
 	if q.Action.Reserves() {
 		member, _ := d.net().Member(q.Member)
-		if d.locking[q.Member]+len(d.held.byParty[member][member]) >= protocol.MaxReservations {
+		open := func(m protocol.Member) int64 {
+			return int64(d.locking[d.net().MemberName(m)] + len(d.held.byParty[m][m]))
+		}
+		if d.net().SumOverFirm(member, open) >= protocol.MaxReservations {
 			return protocol.TooManyReservations
 		}
 		return protocol.OK
@@ -294,9 +297,15 @@ func (d Desk) OpenRequests() int { return len(d.open) }
 // OpenRequestsAt returns how many requests await this ledger. Those that wait for a cycle are not counted.
 func (d Desk) OpenRequestsAt(ledger protocol.Group) int { return d.openAt[ledger] }
 
-// OpenRequestsBy returns how many of the requests that await this ledger a member has signed.
+// OpenRequestsBy returns how many of the requests that await this ledger a member's firm has signed.
 func (d Desk) OpenRequestsBy(signer string, ledger protocol.Group) int {
-	return d.openBy[signerAt{signer: signer, ledger: ledger}]
+	member, ok := d.net().Member(signer)
+	if !ok {
+		return 0
+	}
+	return int(d.net().SumOverFirm(member, func(m protocol.Member) int64 {
+		return int64(d.openBy[signerAt{signer: d.net().MemberName(m), ledger: ledger}])
+	}))
 }
 
 // A Stage is how far a reservation has come.
