@@ -90,11 +90,7 @@ func TestSixteenAccountsHaveNoMoreRoomThanNone(t *testing.T) {
 	sides := func(w *story.World, names []string) int {
 		return saved(w, each(200, names, func(name string) protocol.Obligation {
 			o := w.NewTrade(name, "bob", "GILT", 1, 1)
-			o.Side = protocol.Side{From: protocol.BuyerParty, Reference: o.TradeID}
-			o.MayHold = true
-			o = w.Obligation(o)
-			o.SellerSignature = [64]byte{}
-			return o
+			return w.Side(o, protocol.BuyerParty, o.TradeID, 0)
 		})...)
 	}
 	for name, c := range map[string]struct {
