@@ -26,7 +26,9 @@ type Scheduler struct {
 // NewScheduler returns the scheduler of a node that has yet to run.
 func NewScheduler(n *replica.Node) *Scheduler {
 	s := newScheduler(n, runtime.GOMAXPROCS(0))
-	s.processor.firmOf = func(caller string) string { return n.Net().FirmNamed(caller) }
+	if n != nil {
+		s.processor.firmOf = func(caller string) string { return n.Net().FirmNamed(caller) }
+	}
 	return s
 }
 

@@ -212,7 +212,7 @@ func (s *feedService) inTurn(ctx context.Context, caller string, committed uint6
 	if committed > s.set.verdicts.settled() {
 		return true, nil
 	}
-	known, _ := s.reading.LoadOrStore(s.set.node.Net().FirmNamed(caller), make(chan struct{}, pagesAtOnce))
+	known, _ := s.reading.LoadOrStore(s.set.verdicts.net().FirmNamed(caller), make(chan struct{}, pagesAtOnce))
 	places := known.(chan struct{})
 	select {
 	case places <- struct{}{}:

@@ -39,7 +39,7 @@ func TestFeedsKeepAwayFromCutoffsButNeverStarve(t *testing.T) {
 func TestOneMemberCannotHaveManyCyclesIndexedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const mallory, ada, calls = 0, 1, 32 // which is what the limiter lets in
-		s, slow := &feedService{set: &Set{verdicts: new(verdicts)}}, make(chan struct{})
+		s, slow := &feedService{set: &Set{verdicts: newVerdicts(nil, cast.New().Net.Original)}}, make(chan struct{})
 		var reading [2]atomic.Int32
 		ask := func(member protocol.Member) {
 			_, _ = s.page(t.Context(), &pb.Pass{Member: cast.Members[member]}, 0, 0, func() (feed.Page, error) {

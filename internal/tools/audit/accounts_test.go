@@ -62,7 +62,7 @@ func TestAFirmAndItsClientAreFundedApartAndSuspendedTogether(t *testing.T) {
 func TestSixteenAccountsHaveNoMoreRoomThanNone(t *testing.T) {
 	saved := func(w *story.World, rows ...protocol.Obligation) (count int) {
 		for _, a := range w.Submit(rows...) {
-			if a.Reason == protocol.OK {
+			if a.Reason == protocol.OK || a.Reason == protocol.Unmatched {
 				count++
 			}
 		}
