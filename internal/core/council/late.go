@@ -247,7 +247,8 @@ func (d *due) applicant(short *netting.Shortfall, n *note, first []uint32, from 
 // spare chooses what a cycle spares, of those at some sorted positions, and then of all others from some first cycle on. It takes
 // all that have a place already, and the others oldest first while there is room. So lateness only ever adds to what is spared.
 func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, from uint64, rules *protocol.Network) (_ spared, crowded bool) {
-	signed, bundled, room := places{rules: rules}, places{rules: rules}, protocol.Divide(rules.ObligationTotal, rules.Firms(), 1)
+	signed, bundled := places{rules: rules}, places{rules: rules}
+	room := protocol.Divide(rules.ObligationTotal, rules.Firms(), 1)
 	applicants := d.applicants(shortfalls, first, from)
 	each := func(visit func(*applicant, *places)) {
 		for _, part := range applicants {

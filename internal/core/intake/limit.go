@@ -85,7 +85,8 @@ func (s *Shard) partOf(limit int64) int64 {
 
 // headroom returns how many more obligations with each other a buyer and a seller may each be party to.
 func (q quota) headroom(used *partyCounts, buyer, seller protocol.Member) [2]int64 {
-	buyer, seller = q.net.Firm(buyer), q.net.Firm(seller)
+	buyer = q.net.Firm(buyer)
+	seller = q.net.Firm(seller)
 	inTotal, times := q.room(used, buyer, seller), timesCounted(buyer, seller)
 	return [2]int64{min(q.limit-used.of(buyer), inTotal) / times, min(q.limit-used.of(seller), inTotal) / times}
 }
