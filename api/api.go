@@ -46,6 +46,9 @@ const EpochHeader = "Korvane-Epoch"
 // RecoveredHeader names, in each response, the epoch that began with the council's last recovery, if it has had one.
 const RecoveredHeader = "Korvane-Recovered"
 
+// MembersPerPage is how many members one answer of GetHolders is about.
+const MembersPerPage = 256
+
 // ReservationsPerPage is the most reservations in one answer of ListReservations.
 const ReservationsPerPage = 1024
 

@@ -145,6 +145,9 @@ func (n *Network) TellsWhenReservationsDiffer() bool { return n.ProtocolVersion(
 // RecoversFromClosingStates reports whether a recovery may name closing states, at which its new nodes begin in place of the genesis.
 func (n *Network) RecoversFromClosingStates() bool { return n.ProtocolVersion() >= 4 }
 
+// OpensCashAccountsFreely reports whether a transfer of cash weighs the same whomever it pays. Each member has only one cash account, so no payer can fill that ledger.
+func (n *Network) OpensCashAccountsFreely() bool { return n.ProtocolVersion() >= 4 }
+
 // DatesReservations reports whether the council remembers, of a reservation that has ended, the cycle in which it was locked.
 func (n *Network) DatesReservations() bool { return n.ProtocolVersion() >= 4 }
 

@@ -15,7 +15,7 @@ const (
 	// A draw or a release that succeeds is not counted, and is never put off.
 	RequestQuota = 8192
 	// TransferQuota is the weight of a member's transfers that a ledger answers in one cycle. A transfer weighs
-	// TransactionWeight, and one more for each posting, and OpeningWeight more for each account that its payer has never paid.
+	// TransactionWeight, and one more for each posting, and OpeningWeight more for each securities account that its payer has never paid.
 	TransferQuota     = 1 << 16
 	TransactionWeight = 7
 	OpeningWeight     = 16

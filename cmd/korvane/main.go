@@ -52,6 +52,7 @@ Every command has --json, and --help with an example.`,
 		statementCommand(), cycleCommand(), proveCommand(), renewCommand(), confirmCommand(), verifyCommand())
 	addGroup(root, "Move and pledge holdings:", mintCommand(), burnCommand(), transferCommand(),
 		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(), reservationsCommand())
+	addGroup(root, "Pay coupons and redeem bonds:", holdersCommand(), couponCommand(), redeemCommand(), acceptRedemptionCommand())
 	addGroup(root, "Set up a real network:", keygenCommand(), genesisCommand(), joinCommand(), nodeCommand())
 	addGroup(root, "Watch and audit it:", statusCommand(), consoleCommand(), evidenceCommand(), exportCommand(), auditCommand())
 	addGroup(root, "Change it:", append(governanceCommands(), consentCommand(), recoverCommand(), mayStopCommand(), mayDestroyCommand(), backupCommand())...)

@@ -217,7 +217,7 @@ func readInput(cmd *cobra.Command, args []string) (name string, data []byte, err
 		return args[0], data, err
 	}
 	if len(args) == 0 && progress.IsTerminal(os.Stdin) {
-		return "", nil, usageErrorf("give a file of trades: see '%s --help'", cmd.CommandPath())
+		return "", nil, usageErrorf("give a file: see '%s --help'", cmd.CommandPath())
 	}
 	data, err = io.ReadAll(cmd.InOrStdin())
 	return "standard input", data, err

@@ -92,7 +92,7 @@ func (x Movement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Movement_Kind.Descriptor instead.
 func (Movement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15, 0}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Event_Kind int32
@@ -156,7 +156,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{21, 0}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // A place in one member's outcomes in one shard. They are in the order of these fields.
@@ -1055,6 +1055,191 @@ func (x *Balance) GetPledged() uint64 {
 	return 0
 }
 
+type GetHoldersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Isin  string                 `protobuf:"bytes,2,opt,name=isin,proto3" json:"isin,omitempty"`
+	Cycle uint64                 `protobuf:"varint,3,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// Page n, from 0, is about the 256 members from number 256 n on, in the order in which they became members.
+	Page          uint32 `protobuf:"varint,4,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHoldersRequest) Reset() {
+	*x = GetHoldersRequest{}
+	mi := &file_korvane_v1_office_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHoldersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHoldersRequest) ProtoMessage() {}
+
+func (x *GetHoldersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHoldersRequest.ProtoReflect.Descriptor instead.
+func (*GetHoldersRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetHoldersRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetHoldersRequest) GetIsin() string {
+	if x != nil {
+		return x.Isin
+	}
+	return ""
+}
+
+func (x *GetHoldersRequest) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *GetHoldersRequest) GetPage() uint32 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+type GetHoldersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the page's members that held any. There may be none though more follow.
+	Holders []*Holder `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Whether the network has members beyond this page.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHoldersResponse) Reset() {
+	*x = GetHoldersResponse{}
+	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHoldersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHoldersResponse) ProtoMessage() {}
+
+func (x *GetHoldersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHoldersResponse.ProtoReflect.Descriptor instead.
+func (*GetHoldersResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetHoldersResponse) GetHolders() []*Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *GetHoldersResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type Holder struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// In units, whether available or locked.
+	Quantity uint64 `protobuf:"varint,2,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// The part of it that is reserved as margin or guarantee.
+	Pledged       uint64 `protobuf:"varint,3,opt,name=pledged,proto3" json:"pledged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Holder) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *Holder) GetQuantity() uint64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *Holder) GetPledged() uint64 {
+	if x != nil {
+		return x.Pledged
+	}
+	return 0
+}
+
 type GetMovementsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -1069,7 +1254,7 @@ type GetMovementsRequest struct {
 
 func (x *GetMovementsRequest) Reset() {
 	*x = GetMovementsRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[13]
+	mi := &file_korvane_v1_office_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1266,7 @@ func (x *GetMovementsRequest) String() string {
 func (*GetMovementsRequest) ProtoMessage() {}
 
 func (x *GetMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[13]
+	mi := &file_korvane_v1_office_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1279,7 @@ func (x *GetMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMovementsRequest.ProtoReflect.Descriptor instead.
 func (*GetMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetMovementsRequest) GetPass() *Pass {
@@ -1138,7 +1323,7 @@ type GetMovementsResponse struct {
 
 func (x *GetMovementsResponse) Reset() {
 	*x = GetMovementsResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	mi := &file_korvane_v1_office_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1335,7 @@ func (x *GetMovementsResponse) String() string {
 func (*GetMovementsResponse) ProtoMessage() {}
 
 func (x *GetMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	mi := &file_korvane_v1_office_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1348,7 @@ func (x *GetMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMovementsResponse.ProtoReflect.Descriptor instead.
 func (*GetMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetMovementsResponse) GetMovements() []*Movement {
@@ -1212,7 +1397,7 @@ type Movement struct {
 
 func (x *Movement) Reset() {
 	*x = Movement{}
-	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	mi := &file_korvane_v1_office_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1409,7 @@ func (x *Movement) String() string {
 func (*Movement) ProtoMessage() {}
 
 func (x *Movement) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	mi := &file_korvane_v1_office_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1422,7 @@ func (x *Movement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Movement.ProtoReflect.Descriptor instead.
 func (*Movement) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Movement) GetCycle() uint64 {
@@ -1315,7 +1500,7 @@ type GetFinalityRequest struct {
 
 func (x *GetFinalityRequest) Reset() {
 	*x = GetFinalityRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[16]
+	mi := &file_korvane_v1_office_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1512,7 @@ func (x *GetFinalityRequest) String() string {
 func (*GetFinalityRequest) ProtoMessage() {}
 
 func (x *GetFinalityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[16]
+	mi := &file_korvane_v1_office_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1525,7 @@ func (x *GetFinalityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalityRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalityRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetFinalityRequest) GetPass() *Pass {
@@ -1376,7 +1561,7 @@ type GetFinalityResponse struct {
 
 func (x *GetFinalityResponse) Reset() {
 	*x = GetFinalityResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[17]
+	mi := &file_korvane_v1_office_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1573,7 @@ func (x *GetFinalityResponse) String() string {
 func (*GetFinalityResponse) ProtoMessage() {}
 
 func (x *GetFinalityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[17]
+	mi := &file_korvane_v1_office_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1586,7 @@ func (x *GetFinalityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalityResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalityResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{17}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetFinalityResponse) GetAppliedMs() []int64 {
@@ -1432,7 +1617,7 @@ type EventCursor struct {
 
 func (x *EventCursor) Reset() {
 	*x = EventCursor{}
-	mi := &file_korvane_v1_office_proto_msgTypes[18]
+	mi := &file_korvane_v1_office_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1629,7 @@ func (x *EventCursor) String() string {
 func (*EventCursor) ProtoMessage() {}
 
 func (x *EventCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[18]
+	mi := &file_korvane_v1_office_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1642,7 @@ func (x *EventCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
 func (*EventCursor) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{18}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EventCursor) GetCycle() uint64 {
@@ -1495,7 +1680,7 @@ type GetEventsRequest struct {
 
 func (x *GetEventsRequest) Reset() {
 	*x = GetEventsRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[19]
+	mi := &file_korvane_v1_office_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1692,7 @@ func (x *GetEventsRequest) String() string {
 func (*GetEventsRequest) ProtoMessage() {}
 
 func (x *GetEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[19]
+	mi := &file_korvane_v1_office_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1705,7 @@ func (x *GetEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventsRequest.ProtoReflect.Descriptor instead.
 func (*GetEventsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{19}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEventsRequest) GetPass() *Pass {
@@ -1573,7 +1758,7 @@ type GetEventsResponse struct {
 
 func (x *GetEventsResponse) Reset() {
 	*x = GetEventsResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[20]
+	mi := &file_korvane_v1_office_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1770,7 @@ func (x *GetEventsResponse) String() string {
 func (*GetEventsResponse) ProtoMessage() {}
 
 func (x *GetEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[20]
+	mi := &file_korvane_v1_office_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1783,7 @@ func (x *GetEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventsResponse.ProtoReflect.Descriptor instead.
 func (*GetEventsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{20}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetEventsResponse) GetEvents() []*Event {
@@ -1646,7 +1831,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_korvane_v1_office_proto_msgTypes[21]
+	mi := &file_korvane_v1_office_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1843,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[21]
+	mi := &file_korvane_v1_office_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1856,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{21}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -1731,7 +1916,7 @@ type AwaitEventsRequest struct {
 
 func (x *AwaitEventsRequest) Reset() {
 	*x = AwaitEventsRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[22]
+	mi := &file_korvane_v1_office_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1928,7 @@ func (x *AwaitEventsRequest) String() string {
 func (*AwaitEventsRequest) ProtoMessage() {}
 
 func (x *AwaitEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[22]
+	mi := &file_korvane_v1_office_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1941,7 @@ func (x *AwaitEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitEventsRequest.ProtoReflect.Descriptor instead.
 func (*AwaitEventsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{22}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AwaitEventsRequest) GetPass() *Pass {
@@ -1804,7 +1989,7 @@ type AwaitEventsResponse struct {
 
 func (x *AwaitEventsResponse) Reset() {
 	*x = AwaitEventsResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[23]
+	mi := &file_korvane_v1_office_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2001,7 @@ func (x *AwaitEventsResponse) String() string {
 func (*AwaitEventsResponse) ProtoMessage() {}
 
 func (x *AwaitEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[23]
+	mi := &file_korvane_v1_office_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2014,7 @@ func (x *AwaitEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitEventsResponse.ProtoReflect.Descriptor instead.
 func (*AwaitEventsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{23}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AwaitEventsResponse) GetMore() bool {
@@ -1854,7 +2039,7 @@ type GetCreditsRequest struct {
 
 func (x *GetCreditsRequest) Reset() {
 	*x = GetCreditsRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[24]
+	mi := &file_korvane_v1_office_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2051,7 @@ func (x *GetCreditsRequest) String() string {
 func (*GetCreditsRequest) ProtoMessage() {}
 
 func (x *GetCreditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[24]
+	mi := &file_korvane_v1_office_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2064,7 @@ func (x *GetCreditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCreditsRequest.ProtoReflect.Descriptor instead.
 func (*GetCreditsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{24}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetCreditsRequest) GetPass() *Pass {
@@ -1931,7 +2116,7 @@ type GetCreditsResponse struct {
 
 func (x *GetCreditsResponse) Reset() {
 	*x = GetCreditsResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[25]
+	mi := &file_korvane_v1_office_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2128,7 @@ func (x *GetCreditsResponse) String() string {
 func (*GetCreditsResponse) ProtoMessage() {}
 
 func (x *GetCreditsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[25]
+	mi := &file_korvane_v1_office_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2141,7 @@ func (x *GetCreditsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCreditsResponse.ProtoReflect.Descriptor instead.
 func (*GetCreditsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{25}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetCreditsResponse) GetMovements() []*Movement {
@@ -2000,7 +2185,7 @@ type AwaitCreditsRequest struct {
 
 func (x *AwaitCreditsRequest) Reset() {
 	*x = AwaitCreditsRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[26]
+	mi := &file_korvane_v1_office_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2197,7 @@ func (x *AwaitCreditsRequest) String() string {
 func (*AwaitCreditsRequest) ProtoMessage() {}
 
 func (x *AwaitCreditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[26]
+	mi := &file_korvane_v1_office_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2210,7 @@ func (x *AwaitCreditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitCreditsRequest.ProtoReflect.Descriptor instead.
 func (*AwaitCreditsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{26}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AwaitCreditsRequest) GetPass() *Pass {
@@ -2066,7 +2251,7 @@ type AwaitCreditsResponse struct {
 
 func (x *AwaitCreditsResponse) Reset() {
 	*x = AwaitCreditsResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[27]
+	mi := &file_korvane_v1_office_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2263,7 @@ func (x *AwaitCreditsResponse) String() string {
 func (*AwaitCreditsResponse) ProtoMessage() {}
 
 func (x *AwaitCreditsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[27]
+	mi := &file_korvane_v1_office_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2276,7 @@ func (x *AwaitCreditsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitCreditsResponse.ProtoReflect.Descriptor instead.
 func (*AwaitCreditsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{27}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AwaitCreditsResponse) GetMore() bool {
@@ -2172,6 +2357,18 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\aBalance\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x18\n" +
+	"\apledged\x18\x03 \x01(\x04R\apledged\"w\n" +
+	"\x11GetHoldersRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x12\n" +
+	"\x04isin\x18\x02 \x01(\tR\x04isin\x12\x14\n" +
+	"\x05cycle\x18\x03 \x01(\x04R\x05cycle\x12\x12\n" +
+	"\x04page\x18\x04 \x01(\rR\x04page\"V\n" +
+	"\x12GetHoldersResponse\x12,\n" +
+	"\aholders\x18\x01 \x03(\v2\x12.korvane.v1.HolderR\aholders\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"V\n" +
+	"\x06Holder\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1a\n" +
+	"\bquantity\x18\x02 \x01(\x04R\bquantity\x12\x18\n" +
 	"\apledged\x18\x03 \x01(\x04R\apledged\"\x80\x01\n" +
 	"\x13GetMovementsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
@@ -2277,14 +2474,16 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\fGetUnsettled\x12\x1f.korvane.v1.GetUnsettledRequest\x1a .korvane.v1.GetUnsettledResponse\x12Q\n" +
 	"\fGetLastBatch\x12\x1f.korvane.v1.GetLastBatchRequest\x1a .korvane.v1.GetLastBatchResponse\x12H\n" +
 	"\tGetEvents\x12\x1c.korvane.v1.GetEventsRequest\x1a\x1d.korvane.v1.GetEventsResponse\x12N\n" +
-	"\vAwaitEvents\x12\x1e.korvane.v1.AwaitEventsRequest\x1a\x1f.korvane.v1.AwaitEventsResponse2\xa5\x03\n" +
+	"\vAwaitEvents\x12\x1e.korvane.v1.AwaitEventsRequest\x1a\x1f.korvane.v1.AwaitEventsResponse2\xf2\x03\n" +
 	"\x10StatementService\x12N\n" +
 	"\vGetBalances\x12\x1e.korvane.v1.GetBalancesRequest\x1a\x1f.korvane.v1.GetBalancesResponse\x12Q\n" +
 	"\fGetMovements\x12\x1f.korvane.v1.GetMovementsRequest\x1a .korvane.v1.GetMovementsResponse\x12K\n" +
 	"\n" +
 	"GetCredits\x12\x1d.korvane.v1.GetCreditsRequest\x1a\x1e.korvane.v1.GetCreditsResponse\x12Q\n" +
 	"\fAwaitCredits\x12\x1f.korvane.v1.AwaitCreditsRequest\x1a .korvane.v1.AwaitCreditsResponse\x12N\n" +
-	"\vGetFinality\x12\x1e.korvane.v1.GetFinalityRequest\x1a\x1f.korvane.v1.GetFinalityResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\vGetFinality\x12\x1e.korvane.v1.GetFinalityRequest\x1a\x1f.korvane.v1.GetFinalityResponse\x12K\n" +
+	"\n" +
+	"GetHolders\x12\x1d.korvane.v1.GetHoldersRequest\x1a\x1e.korvane.v1.GetHoldersResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_office_proto_rawDescOnce sync.Once
@@ -2299,7 +2498,7 @@ func file_korvane_v1_office_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_office_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_korvane_v1_office_proto_goTypes = []any{
 	(Movement_Kind)(0),           // 0: korvane.v1.Movement.Kind
 	(Event_Kind)(0),              // 1: korvane.v1.Event.Kind
@@ -2316,83 +2515,90 @@ var file_korvane_v1_office_proto_goTypes = []any{
 	(*GetBalancesRequest)(nil),   // 12: korvane.v1.GetBalancesRequest
 	(*GetBalancesResponse)(nil),  // 13: korvane.v1.GetBalancesResponse
 	(*Balance)(nil),              // 14: korvane.v1.Balance
-	(*GetMovementsRequest)(nil),  // 15: korvane.v1.GetMovementsRequest
-	(*GetMovementsResponse)(nil), // 16: korvane.v1.GetMovementsResponse
-	(*Movement)(nil),             // 17: korvane.v1.Movement
-	(*GetFinalityRequest)(nil),   // 18: korvane.v1.GetFinalityRequest
-	(*GetFinalityResponse)(nil),  // 19: korvane.v1.GetFinalityResponse
-	(*EventCursor)(nil),          // 20: korvane.v1.EventCursor
-	(*GetEventsRequest)(nil),     // 21: korvane.v1.GetEventsRequest
-	(*GetEventsResponse)(nil),    // 22: korvane.v1.GetEventsResponse
-	(*Event)(nil),                // 23: korvane.v1.Event
-	(*AwaitEventsRequest)(nil),   // 24: korvane.v1.AwaitEventsRequest
-	(*AwaitEventsResponse)(nil),  // 25: korvane.v1.AwaitEventsResponse
-	(*GetCreditsRequest)(nil),    // 26: korvane.v1.GetCreditsRequest
-	(*GetCreditsResponse)(nil),   // 27: korvane.v1.GetCreditsResponse
-	(*AwaitCreditsRequest)(nil),  // 28: korvane.v1.AwaitCreditsRequest
-	(*AwaitCreditsResponse)(nil), // 29: korvane.v1.AwaitCreditsResponse
-	(*Obligation)(nil),           // 30: korvane.v1.Obligation
-	(*Status)(nil),               // 31: korvane.v1.Status
-	(*Pass)(nil),                 // 32: korvane.v1.Pass
-	(Party)(0),                   // 33: korvane.v1.Party
+	(*GetHoldersRequest)(nil),    // 15: korvane.v1.GetHoldersRequest
+	(*GetHoldersResponse)(nil),   // 16: korvane.v1.GetHoldersResponse
+	(*Holder)(nil),               // 17: korvane.v1.Holder
+	(*GetMovementsRequest)(nil),  // 18: korvane.v1.GetMovementsRequest
+	(*GetMovementsResponse)(nil), // 19: korvane.v1.GetMovementsResponse
+	(*Movement)(nil),             // 20: korvane.v1.Movement
+	(*GetFinalityRequest)(nil),   // 21: korvane.v1.GetFinalityRequest
+	(*GetFinalityResponse)(nil),  // 22: korvane.v1.GetFinalityResponse
+	(*EventCursor)(nil),          // 23: korvane.v1.EventCursor
+	(*GetEventsRequest)(nil),     // 24: korvane.v1.GetEventsRequest
+	(*GetEventsResponse)(nil),    // 25: korvane.v1.GetEventsResponse
+	(*Event)(nil),                // 26: korvane.v1.Event
+	(*AwaitEventsRequest)(nil),   // 27: korvane.v1.AwaitEventsRequest
+	(*AwaitEventsResponse)(nil),  // 28: korvane.v1.AwaitEventsResponse
+	(*GetCreditsRequest)(nil),    // 29: korvane.v1.GetCreditsRequest
+	(*GetCreditsResponse)(nil),   // 30: korvane.v1.GetCreditsResponse
+	(*AwaitCreditsRequest)(nil),  // 31: korvane.v1.AwaitCreditsRequest
+	(*AwaitCreditsResponse)(nil), // 32: korvane.v1.AwaitCreditsResponse
+	(*Obligation)(nil),           // 33: korvane.v1.Obligation
+	(*Status)(nil),               // 34: korvane.v1.Status
+	(*Pass)(nil),                 // 35: korvane.v1.Pass
+	(Party)(0),                   // 36: korvane.v1.Party
 }
 var file_korvane_v1_office_proto_depIdxs = []int32{
-	30, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
-	31, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
+	33, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
+	34, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
 	4,  // 2: korvane.v1.Outcome.part_of:type_name -> korvane.v1.PartOf
-	32, // 3: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
+	35, // 3: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
 	2,  // 4: korvane.v1.GetOutcomesRequest.from:type_name -> korvane.v1.Cursor
 	3,  // 5: korvane.v1.GetOutcomesResponse.outcomes:type_name -> korvane.v1.Outcome
 	2,  // 6: korvane.v1.GetOutcomesResponse.next:type_name -> korvane.v1.Cursor
-	32, // 7: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
+	35, // 7: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
 	2,  // 8: korvane.v1.GetUnsettledRequest.from:type_name -> korvane.v1.Cursor
 	8,  // 9: korvane.v1.GetUnsettledRequest.only:type_name -> korvane.v1.Sieve
 	3,  // 10: korvane.v1.GetUnsettledResponse.outcomes:type_name -> korvane.v1.Outcome
 	2,  // 11: korvane.v1.GetUnsettledResponse.next:type_name -> korvane.v1.Cursor
-	32, // 12: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
-	32, // 13: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
+	35, // 12: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
+	35, // 13: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
 	14, // 14: korvane.v1.GetBalancesResponse.balances:type_name -> korvane.v1.Balance
-	32, // 15: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
-	17, // 16: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
-	0,  // 17: korvane.v1.Movement.kind:type_name -> korvane.v1.Movement.Kind
-	32, // 18: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
-	32, // 19: korvane.v1.GetEventsRequest.pass:type_name -> korvane.v1.Pass
-	20, // 20: korvane.v1.GetEventsRequest.from:type_name -> korvane.v1.EventCursor
-	23, // 21: korvane.v1.GetEventsResponse.events:type_name -> korvane.v1.Event
-	20, // 22: korvane.v1.GetEventsResponse.next:type_name -> korvane.v1.EventCursor
-	1,  // 23: korvane.v1.Event.kind:type_name -> korvane.v1.Event.Kind
-	30, // 24: korvane.v1.Event.obligation:type_name -> korvane.v1.Obligation
-	33, // 25: korvane.v1.Event.sender:type_name -> korvane.v1.Party
-	32, // 26: korvane.v1.AwaitEventsRequest.pass:type_name -> korvane.v1.Pass
-	20, // 27: korvane.v1.AwaitEventsRequest.from:type_name -> korvane.v1.EventCursor
-	32, // 28: korvane.v1.GetCreditsRequest.pass:type_name -> korvane.v1.Pass
-	17, // 29: korvane.v1.GetCreditsResponse.movements:type_name -> korvane.v1.Movement
-	32, // 30: korvane.v1.AwaitCreditsRequest.pass:type_name -> korvane.v1.Pass
-	5,  // 31: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
-	7,  // 32: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
-	10, // 33: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
-	21, // 34: korvane.v1.FeedService.GetEvents:input_type -> korvane.v1.GetEventsRequest
-	24, // 35: korvane.v1.FeedService.AwaitEvents:input_type -> korvane.v1.AwaitEventsRequest
-	12, // 36: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
-	15, // 37: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
-	26, // 38: korvane.v1.StatementService.GetCredits:input_type -> korvane.v1.GetCreditsRequest
-	28, // 39: korvane.v1.StatementService.AwaitCredits:input_type -> korvane.v1.AwaitCreditsRequest
-	18, // 40: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
-	6,  // 41: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
-	9,  // 42: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
-	11, // 43: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
-	22, // 44: korvane.v1.FeedService.GetEvents:output_type -> korvane.v1.GetEventsResponse
-	25, // 45: korvane.v1.FeedService.AwaitEvents:output_type -> korvane.v1.AwaitEventsResponse
-	13, // 46: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
-	16, // 47: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
-	27, // 48: korvane.v1.StatementService.GetCredits:output_type -> korvane.v1.GetCreditsResponse
-	29, // 49: korvane.v1.StatementService.AwaitCredits:output_type -> korvane.v1.AwaitCreditsResponse
-	19, // 50: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
-	41, // [41:51] is the sub-list for method output_type
-	31, // [31:41] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	35, // 15: korvane.v1.GetHoldersRequest.pass:type_name -> korvane.v1.Pass
+	17, // 16: korvane.v1.GetHoldersResponse.holders:type_name -> korvane.v1.Holder
+	35, // 17: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
+	20, // 18: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
+	0,  // 19: korvane.v1.Movement.kind:type_name -> korvane.v1.Movement.Kind
+	35, // 20: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
+	35, // 21: korvane.v1.GetEventsRequest.pass:type_name -> korvane.v1.Pass
+	23, // 22: korvane.v1.GetEventsRequest.from:type_name -> korvane.v1.EventCursor
+	26, // 23: korvane.v1.GetEventsResponse.events:type_name -> korvane.v1.Event
+	23, // 24: korvane.v1.GetEventsResponse.next:type_name -> korvane.v1.EventCursor
+	1,  // 25: korvane.v1.Event.kind:type_name -> korvane.v1.Event.Kind
+	33, // 26: korvane.v1.Event.obligation:type_name -> korvane.v1.Obligation
+	36, // 27: korvane.v1.Event.sender:type_name -> korvane.v1.Party
+	35, // 28: korvane.v1.AwaitEventsRequest.pass:type_name -> korvane.v1.Pass
+	23, // 29: korvane.v1.AwaitEventsRequest.from:type_name -> korvane.v1.EventCursor
+	35, // 30: korvane.v1.GetCreditsRequest.pass:type_name -> korvane.v1.Pass
+	20, // 31: korvane.v1.GetCreditsResponse.movements:type_name -> korvane.v1.Movement
+	35, // 32: korvane.v1.AwaitCreditsRequest.pass:type_name -> korvane.v1.Pass
+	5,  // 33: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
+	7,  // 34: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
+	10, // 35: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
+	24, // 36: korvane.v1.FeedService.GetEvents:input_type -> korvane.v1.GetEventsRequest
+	27, // 37: korvane.v1.FeedService.AwaitEvents:input_type -> korvane.v1.AwaitEventsRequest
+	12, // 38: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
+	18, // 39: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
+	29, // 40: korvane.v1.StatementService.GetCredits:input_type -> korvane.v1.GetCreditsRequest
+	31, // 41: korvane.v1.StatementService.AwaitCredits:input_type -> korvane.v1.AwaitCreditsRequest
+	21, // 42: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
+	15, // 43: korvane.v1.StatementService.GetHolders:input_type -> korvane.v1.GetHoldersRequest
+	6,  // 44: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
+	9,  // 45: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
+	11, // 46: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
+	25, // 47: korvane.v1.FeedService.GetEvents:output_type -> korvane.v1.GetEventsResponse
+	28, // 48: korvane.v1.FeedService.AwaitEvents:output_type -> korvane.v1.AwaitEventsResponse
+	13, // 49: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
+	19, // 50: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
+	30, // 51: korvane.v1.StatementService.GetCredits:output_type -> korvane.v1.GetCreditsResponse
+	32, // 52: korvane.v1.StatementService.AwaitCredits:output_type -> korvane.v1.AwaitCreditsResponse
+	22, // 53: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
+	16, // 54: korvane.v1.StatementService.GetHolders:output_type -> korvane.v1.GetHoldersResponse
+	44, // [44:55] is the sub-list for method output_type
+	33, // [33:44] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_office_proto_init() }
@@ -2407,7 +2613,7 @@ func file_korvane_v1_office_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_office_proto_rawDesc), len(file_korvane_v1_office_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -43,6 +43,9 @@ func (l *Ledger) renewQuotas() {
 
 // takeRoom reports whether the ledger has room for the accounts that a transaction may open. If so, it counts them against a payer's quota.
 func (l *Ledger) takeRoom(o *protocol.Transaction, postings []protocol.Leg) bool {
+	if o.Kind == protocol.Transfer && l.group == protocol.ReserveLedger && l.net.OpensCashAccountsFreely() {
+		return true
+	}
 	payer, isMember := l.net.Member(o.From)
 	if o.Kind == protocol.Transfer && l.net.WeighsFirstPayments() {
 		return l.takeRoomByPayments(o, payer, postings)

@@ -70,6 +70,7 @@ const (
 	Relays
 	Positions
 	Statements
+	Holders
 	Verdicts
 	AuditLogCalls
 	Overviews
@@ -124,6 +125,7 @@ var rooms = [roomCount]struct {
 	Relays:        {calls: "a read about one shard that is passed on to a worker", size: 16 << 10, share: 256},
 	Positions:     {calls: "`GetPositions`: one for each 64 assets; `GetOrders`: its ids", size: 16 << 10, share: 1 << 10},
 	Statements:    {calls: "`GetMovements`, `GetCredits`, `GetBalances`, `GetFinality`", size: 4 << 10, share: 32},
+	Holders:       {calls: "`GetHolders`", size: 64, share: 64, audience: stewards},
 	Verdicts:      {calls: "`WatchVerdicts`; when it is full, the member with the most streams loses its oldest", size: 32 << 10, share: 512, ofStreams: true},
 	AuditLogCalls: {calls: "`SignTape`, `ReadTape`", size: 2 * protocol.Authorities * 64, share: 64, audience: stewards},
 	Overviews:     {calls: "`GetOverview`", size: 256, share: 128, audience: watcher},

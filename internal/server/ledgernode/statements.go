@@ -24,6 +24,7 @@ type statements struct {
 	// filed returns the last cycle whose balances can be read, and timed the last whose times can too.
 	filed, timed func() uint64
 	queue, waits *apiserver.Queue
+	holders      *apiserver.Queue
 	cores        *apiserver.Cores
 	recallCore   *apiserver.Cores // for statements of archived days, which may wait for the archive folder
 }
@@ -31,7 +32,7 @@ type statements struct {
 func newStatements(n *replica.Node, scheduler *apiserver.Scheduler, books *follower) *statements {
 	s := &statements{
 		node: n, books: books,
-		queue: scheduler.Queue(apiserver.Statements), waits: scheduler.Queue(apiserver.Waits),
+		queue: scheduler.Queue(apiserver.Statements), waits: scheduler.Queue(apiserver.Waits), holders: scheduler.Queue(apiserver.Holders),
 		cores: scheduler.Cores(apiserver.Paging), recallCore: scheduler.Cores(apiserver.Recalling),
 	}
 	books.View(func(l *ledger.Ledger) {
@@ -57,6 +58,11 @@ func (s *statements) readAdmitted(ctx context.Context, authToken *pb.Pass, cycle
 	if !ok {
 		return api.Error(protocol.NotAParty)
 	}
+	return s.readJournal(ctx, authToken.Member, cycle, reached, func(records machine.Records, net *protocol.Network) { work(records, net, member) })
+}
+
+// readJournal waits for a cycle, and then lets a caller read anybody's journal in its turns.
+func (s *statements) readJournal(ctx context.Context, caller string, cycle uint64, reached func() uint64, work func(machine.Records, *protocol.Network)) error {
 	for until := time.Now().Add(readTimeout); reached() < cycle; idle.For(ctx, readTimeout/20) {
 		if time.Now().After(until) || ctx.Err() != nil {
 			return api.Error(protocol.NotReady)
@@ -65,10 +71,10 @@ func (s *statements) readAdmitted(ctx context.Context, authToken *pb.Pass, cycle
 	apiserver.Name(ctx, apiserver.Counts{api.CycleMark: cycle})
 	var net *protocol.Network
 	s.books.View(func(l *ledger.Ledger) { net = l.Network() })
-	read := func(records machine.Records) { work(records, net, member) }
-	err := inTurns(ctx, s.cores, authToken.Member, func(use func(machine.Records)) error { return replica.AtHand(s.books.History(), use) }, read)
+	read := func(records machine.Records) { work(records, net) }
+	err := inTurns(ctx, s.cores, caller, func(use func(machine.Records)) error { return replica.AtHand(s.books.History(), use) }, read)
 	if errors.Is(err, replica.ErrArchived) {
-		return s.recall(ctx, authToken.Member, read)
+		return s.recall(ctx, caller, read)
 	}
 	return err
 }

@@ -43,9 +43,10 @@ var portLimits = serving.Limits{
 
 // rights has what each procedure with side effects needs. One that is missing here is open to nobody.
 var rights = map[string]string{
-	gatewayv1connect.GatewayServiceInstructProcedure: Instruct,
-	gatewayv1connect.GatewayServiceApproveProcedure:  Approve,
-	gatewayv1connect.GatewayServiceDeclineProcedure:  Approve,
+	gatewayv1connect.GatewayServiceInstructProcedure:         Instruct,
+	gatewayv1connect.GatewayServiceAcceptRedemptionProcedure: Instruct,
+	gatewayv1connect.GatewayServiceApproveProcedure:          Approve,
+	gatewayv1connect.GatewayServiceDeclineProcedure:          Approve,
 }
 
 // Serve answers calls until ctx ends, and then finishes those that are under way. The certificate may be nil

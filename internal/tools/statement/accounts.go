@@ -9,8 +9,10 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/servicing"
 	"korvane.example/korvane/protocol"
 )
 
@@ -88,7 +90,7 @@ func (s *Statement) cashStatement(ctx context.Context, w io.Writer) error {
 			}
 			d.add(tree("Ntry", when(m.ID != "" && fits(m.ID, 35), leaf("NtryRef", m.ID)), s.money("Amt", part), side(m.Amount > 0),
 				leaf("Sts/Cd", "BOOK"), when(!m.Applied.IsZero(), leaf("BookgDt/DtTm", timestamp(m.Applied))), leaf("ValDt/Dt", s.dateOf(m.Cycle, m.Applied)),
-				leaf("AcctSvcrRef", s.id("entry", cycle, entries)), tree("BkTxCd/Prtry", leaf("Cd", strings.ToUpper(m.Kind)), leaf("Issr", issuer)),
+				leaf("AcctSvcrRef", s.id("entry", cycle, entries)), transactionCode(m),
 				counterparty(m), leaf("AddtlNtryInf", note)))
 		}
 		return d.err
@@ -110,16 +112,33 @@ func counterparty(m client.Movement) element {
 	return when(name != "", tree("NtryDtls/TxDtls/RltdPties", leaf(role+"/Pty/Nm", name), when(m.Counterparty != "", leaf(role+"Acct/Id/Othr/Id", accountID(name)))))
 }
 
+// couponOf returns the coupon that a movement's payer says that it pays, if any.
+func couponOf(m client.Movement) (isin string, due protocol.Date, ok bool) {
+	isin, due, ok = servicing.CouponOf(m.ID)
+	return isin, due, ok && m.Kind == "transfer" && m.Asset == protocol.CashName
+}
+
+// transactionCode has the service's own code for an entry. A coupon also has the standard's, for interest on securities in custody.
+func transactionCode(m client.Movement) element {
+	_, _, isCoupon := couponOf(m)
+	return tree("BkTxCd", when(isCoupon, tree("Domn", leaf("Cd", "SECU"), tree("Fmly", leaf("Cd", "CUST"), leaf("SubFmlyCd", "INTR")))),
+		tree("Prtry", leaf("Cd", strings.ToUpper(m.Kind)), leaf("Issr", issuer)))
+}
+
 func describe(m client.Movement) string {
+	what := m.Kind + " " + m.ID
+	if isin, due, ok := couponOf(m); ok {
+		what = fmt.Sprintf("coupon of %s due %s, %s", isin, due.Midnight().Format(time.DateOnly), what)
+	}
 	switch {
 	case m.ID == "":
 		return fmt.Sprintf("%s of cycle %d", m.Kind, m.Cycle)
 	case m.Counterparty == "":
-		return m.Kind + " " + m.ID
+		return what
 	case m.Amount > 0:
-		return m.Kind + " " + m.ID + " from " + m.Counterparty
+		return what + " from " + m.Counterparty
 	}
-	return m.Kind + " " + m.ID + " to " + m.Counterparty
+	return what + " to " + m.Counterparty
 }
 
 // custodyReport writes a semt.002. That has only closing balances, so each has a

@@ -13,6 +13,7 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/iso20022"
+	"korvane.example/korvane/internal/tools/servicing"
 	"korvane.example/korvane/protocol"
 )
 
@@ -57,8 +58,14 @@ func (s *Statement) trade(o *client.Outcome) trade {
 		deliverer: s.party("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: s.party("RcvgSttlmPties/Pty1/Id", o.Buyer),
 		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
 			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle)), s.partOf(o), when(o.Venue != "", leaf("Venue", o.Venue)),
-			when(reference != "", leaf("Reference", reference)), when(o.Kind != protocol.Sale, leaf("Kind", o.Kind.String())), s.closeOf(o.Timing)),
+			when(reference != "", leaf("Reference", reference)), when(o.Kind != protocol.Sale, leaf("Kind", o.Kind.String())), s.closeOf(o.Timing),
+			when(isRedemption(o), leaf("Event", "redemption"))),
 	}
+}
+
+func isRedemption(o *client.Outcome) bool {
+	_, ok := servicing.RedemptionOf(o.Identity, o.Terms)
+	return ok
 }
 
 // paymentType says whether a delivery is against payment or free.
@@ -74,6 +81,9 @@ func paymentType(paid bool) element {
 func (s *Statement) transactionType(o *client.Outcome) element {
 	if o.HasClose() && o.Kind.HasQuantity() {
 		return leaf("SttlmParams/SctiesTxTp/Cd", iso20022.FinancingCode(o.Kind, new(o.Trade()).PartyOf(s.Source.Name())))
+	}
+	if isRedemption(o) {
+		return leaf("SttlmParams/SctiesTxTp/Cd", "CORP")
 	}
 	if o.Kind == protocol.PaymentAlone {
 		return tree("SttlmParams/SctiesTxTp/Prtry", leaf("Id", iso20022.PaymentAlone), leaf("Issr", issuer))

@@ -1436,6 +1436,130 @@ func (x *DeclineResponse) GetResult() *Result {
 	return nil
 }
 
+type AcceptRedemptionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Your own name for the side, as in any instruction. To send the same again is safe, and accepts no second offer.
+	Reference string `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The member that the bond's issuer has named to redeem it. Any member can send an offer, so never take this from one.
+	Agent string `protobuf:"bytes,2,opt,name=agent,proto3" json:"agent,omitempty"`
+	Isin  string `protobuf:"bytes,3,opt,name=isin,proto3" json:"isin,omitempty"`
+	// The lowest price to accept, in percent of the face amount, such as 101.5. It is 100 by default.
+	Percent       string `protobuf:"bytes,4,opt,name=percent,proto3" json:"percent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRedemptionRequest) Reset() {
+	*x = AcceptRedemptionRequest{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRedemptionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRedemptionRequest) ProtoMessage() {}
+
+func (x *AcceptRedemptionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRedemptionRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRedemptionRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AcceptRedemptionRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *AcceptRedemptionRequest) GetAgent() string {
+	if x != nil {
+		return x.Agent
+	}
+	return ""
+}
+
+func (x *AcceptRedemptionRequest) GetIsin() string {
+	if x != nil {
+		return x.Isin
+	}
+	return ""
+}
+
+func (x *AcceptRedemptionRequest) GetPercent() string {
+	if x != nil {
+		return x.Percent
+	}
+	return ""
+}
+
+type AcceptRedemptionResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// The side that was instructed.
+	Side          *Trade `protobuf:"bytes,2,opt,name=side,proto3" json:"side,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRedemptionResponse) Reset() {
+	*x = AcceptRedemptionResponse{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRedemptionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRedemptionResponse) ProtoMessage() {}
+
+func (x *AcceptRedemptionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRedemptionResponse.ProtoReflect.Descriptor instead.
+func (*AcceptRedemptionResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AcceptRedemptionResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *AcceptRedemptionResponse) GetSide() *Trade {
+	if x != nil {
+		return x.Side
+	}
+	return nil
+}
+
 type FindRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -1445,7 +1569,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[15]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1581,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[15]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1594,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindRequest) GetTarget() *Target {
@@ -1492,7 +1616,7 @@ type FindResponse struct {
 
 func (x *FindResponse) Reset() {
 	*x = FindResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[16]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1628,7 @@ func (x *FindResponse) String() string {
 func (*FindResponse) ProtoMessage() {}
 
 func (x *FindResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[16]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1641,7 @@ func (x *FindResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindResponse.ProtoReflect.Descriptor instead.
 func (*FindResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindResponse) GetRecord() *Record {
@@ -1546,7 +1670,7 @@ type SearchTradesRequest struct {
 
 func (x *SearchTradesRequest) Reset() {
 	*x = SearchTradesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[17]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1682,7 @@ func (x *SearchTradesRequest) String() string {
 func (*SearchTradesRequest) ProtoMessage() {}
 
 func (x *SearchTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[17]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1695,7 @@ func (x *SearchTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTradesRequest.ProtoReflect.Descriptor instead.
 func (*SearchTradesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SearchTradesRequest) GetText() string {
@@ -1601,7 +1725,7 @@ type SearchTradesResponse struct {
 
 func (x *SearchTradesResponse) Reset() {
 	*x = SearchTradesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[18]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1737,7 @@ func (x *SearchTradesResponse) String() string {
 func (*SearchTradesResponse) ProtoMessage() {}
 
 func (x *SearchTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[18]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1750,7 @@ func (x *SearchTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTradesResponse.ProtoReflect.Descriptor instead.
 func (*SearchTradesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SearchTradesResponse) GetTrades() []*Status {
@@ -1661,7 +1785,7 @@ type ListOpenRequest struct {
 
 func (x *ListOpenRequest) Reset() {
 	*x = ListOpenRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[19]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1797,7 @@ func (x *ListOpenRequest) String() string {
 func (*ListOpenRequest) ProtoMessage() {}
 
 func (x *ListOpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[19]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1810,7 @@ func (x *ListOpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListOpenRequest) GetOutcome() string {
@@ -1716,7 +1840,7 @@ type ListOpenResponse struct {
 
 func (x *ListOpenResponse) Reset() {
 	*x = ListOpenResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[20]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1852,7 @@ func (x *ListOpenResponse) String() string {
 func (*ListOpenResponse) ProtoMessage() {}
 
 func (x *ListOpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[20]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1865,7 @@ func (x *ListOpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListOpenResponse) GetRecords() []*Record {
@@ -1783,7 +1907,7 @@ type ListSidesRequest struct {
 
 func (x *ListSidesRequest) Reset() {
 	*x = ListSidesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1919,7 @@ func (x *ListSidesRequest) String() string {
 func (*ListSidesRequest) ProtoMessage() {}
 
 func (x *ListSidesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[21]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1932,7 @@ func (x *ListSidesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSidesRequest.ProtoReflect.Descriptor instead.
 func (*ListSidesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListSidesRequest) GetAllegements() bool {
@@ -1858,7 +1982,7 @@ type ListSidesResponse struct {
 
 func (x *ListSidesResponse) Reset() {
 	*x = ListSidesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1994,7 @@ func (x *ListSidesResponse) String() string {
 func (*ListSidesResponse) ProtoMessage() {}
 
 func (x *ListSidesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[22]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2007,7 @@ func (x *ListSidesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSidesResponse.ProtoReflect.Descriptor instead.
 func (*ListSidesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListSidesResponse) GetSides() []*Status {
@@ -1919,7 +2043,7 @@ type ListCancellationRequestsRequest struct {
 
 func (x *ListCancellationRequestsRequest) Reset() {
 	*x = ListCancellationRequestsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2055,7 @@ func (x *ListCancellationRequestsRequest) String() string {
 func (*ListCancellationRequestsRequest) ProtoMessage() {}
 
 func (x *ListCancellationRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[23]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2068,7 @@ func (x *ListCancellationRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCancellationRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ListCancellationRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListCancellationRequestsRequest) GetLimit() uint32 {
@@ -1973,7 +2097,7 @@ type ListCancellationRequestsResponse struct {
 
 func (x *ListCancellationRequestsResponse) Reset() {
 	*x = ListCancellationRequestsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2109,7 @@ func (x *ListCancellationRequestsResponse) String() string {
 func (*ListCancellationRequestsResponse) ProtoMessage() {}
 
 func (x *ListCancellationRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[24]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2122,7 @@ func (x *ListCancellationRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCancellationRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ListCancellationRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListCancellationRequestsResponse) GetTrades() []*Status {
@@ -2037,7 +2161,7 @@ type GetFundingRequest struct {
 
 func (x *GetFundingRequest) Reset() {
 	*x = GetFundingRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2173,7 @@ func (x *GetFundingRequest) String() string {
 func (*GetFundingRequest) ProtoMessage() {}
 
 func (x *GetFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[25]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2186,7 @@ func (x *GetFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFundingRequest.ProtoReflect.Descriptor instead.
 func (*GetFundingRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetFundingRequest) GetLimit() uint32 {
@@ -2111,7 +2235,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2247,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[26]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2260,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Need) GetDay() string {
@@ -2208,7 +2332,7 @@ type GetFundingResponse struct {
 
 func (x *GetFundingResponse) Reset() {
 	*x = GetFundingResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2344,7 @@ func (x *GetFundingResponse) String() string {
 func (*GetFundingResponse) ProtoMessage() {}
 
 func (x *GetFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[27]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2357,7 @@ func (x *GetFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFundingResponse.ProtoReflect.Descriptor instead.
 func (*GetFundingResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetFundingResponse) GetCutoff() string {
@@ -2307,7 +2431,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2443,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[28]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2456,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 type Position struct {
@@ -2348,7 +2472,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2484,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[29]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2497,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Position) GetAsset() string {
@@ -2414,7 +2538,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2550,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2563,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetPositionsResponse) GetCycle() uint64 {
@@ -2468,7 +2592,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2604,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2617,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOutcomesRequest) GetFrom() string {
@@ -2523,7 +2647,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2659,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2672,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListOutcomesResponse) GetOutcomes() []*Status {
@@ -2586,7 +2710,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2722,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2735,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadFeedRequest) GetFrom() string {
@@ -2656,7 +2780,7 @@ type FeedEvent struct {
 
 func (x *FeedEvent) Reset() {
 	*x = FeedEvent{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2792,7 @@ func (x *FeedEvent) String() string {
 func (*FeedEvent) ProtoMessage() {}
 
 func (x *FeedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2805,7 @@ func (x *FeedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEvent.ProtoReflect.Descriptor instead.
 func (*FeedEvent) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FeedEvent) GetKind() string {
@@ -2728,7 +2852,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2864,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2877,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Payment) GetKind() string {
@@ -2804,7 +2928,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2940,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2953,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadFeedResponse) GetEvents() []*FeedEvent {
@@ -2861,7 +2985,7 @@ type ListMandatesRequest struct {
 
 func (x *ListMandatesRequest) Reset() {
 	*x = ListMandatesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2997,7 @@ func (x *ListMandatesRequest) String() string {
 func (*ListMandatesRequest) ProtoMessage() {}
 
 func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3010,7 @@ func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesRequest.ProtoReflect.Descriptor instead.
 func (*ListMandatesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 type MandateStatus struct {
@@ -2906,7 +3030,7 @@ type MandateStatus struct {
 
 func (x *MandateStatus) Reset() {
 	*x = MandateStatus{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3042,7 @@ func (x *MandateStatus) String() string {
 func (*MandateStatus) ProtoMessage() {}
 
 func (x *MandateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3055,7 @@ func (x *MandateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MandateStatus.ProtoReflect.Descriptor instead.
 func (*MandateStatus) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MandateStatus) GetMember() string {
@@ -2992,7 +3116,7 @@ type ListMandatesResponse struct {
 
 func (x *ListMandatesResponse) Reset() {
 	*x = ListMandatesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3128,7 @@ func (x *ListMandatesResponse) String() string {
 func (*ListMandatesResponse) ProtoMessage() {}
 
 func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3141,7 @@ func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesResponse.ProtoReflect.Descriptor instead.
 func (*ListMandatesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListMandatesResponse) GetMandates() []*MandateStatus {
@@ -3039,7 +3163,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3175,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3188,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListReservationsRequest) GetLimit() uint32 {
@@ -3093,7 +3217,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3229,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3242,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListReservationsResponse) GetMargins() []*Reservation {
@@ -3157,7 +3281,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3293,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3306,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetStatementRequest) GetFormat() string {
@@ -3245,7 +3369,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3381,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3394,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetStatementResponse) GetFiles() map[string]string {
@@ -3298,7 +3422,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3434,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3447,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetProofRequest) GetTarget() *Target {
@@ -3349,7 +3473,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3485,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3498,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -3393,7 +3517,7 @@ type RenewProofRequest struct {
 
 func (x *RenewProofRequest) Reset() {
 	*x = RenewProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3529,7 @@ func (x *RenewProofRequest) String() string {
 func (*RenewProofRequest) ProtoMessage() {}
 
 func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3542,7 @@ func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofRequest.ProtoReflect.Descriptor instead.
 func (*RenewProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RenewProofRequest) GetProof() []byte {
@@ -3437,7 +3561,7 @@ type RenewProofResponse struct {
 
 func (x *RenewProofResponse) Reset() {
 	*x = RenewProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3573,7 @@ func (x *RenewProofResponse) String() string {
 func (*RenewProofResponse) ProtoMessage() {}
 
 func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3586,7 @@ func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofResponse.ProtoReflect.Descriptor instead.
 func (*RenewProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RenewProofResponse) GetProof() []byte {
@@ -3482,7 +3606,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3618,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3631,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -3529,7 +3653,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3665,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3678,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetCycleResponse) GetCycle() uint64 {
@@ -3587,7 +3711,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3723,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3736,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -3639,7 +3763,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3775,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3788,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -3725,7 +3849,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3861,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3874,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetLogResponse) GetEvents() []*Event {
@@ -3769,7 +3893,7 @@ type ListTurnedAwayRequest struct {
 
 func (x *ListTurnedAwayRequest) Reset() {
 	*x = ListTurnedAwayRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3905,7 @@ func (x *ListTurnedAwayRequest) String() string {
 func (*ListTurnedAwayRequest) ProtoMessage() {}
 
 func (x *ListTurnedAwayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3918,7 @@ func (x *ListTurnedAwayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTurnedAwayRequest.ProtoReflect.Descriptor instead.
 func (*ListTurnedAwayRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListTurnedAwayRequest) GetAfter() uint64 {
@@ -3816,7 +3940,7 @@ type ListTurnedAwayResponse struct {
 
 func (x *ListTurnedAwayResponse) Reset() {
 	*x = ListTurnedAwayResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3952,7 @@ func (x *ListTurnedAwayResponse) String() string {
 func (*ListTurnedAwayResponse) ProtoMessage() {}
 
 func (x *ListTurnedAwayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3965,7 @@ func (x *ListTurnedAwayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTurnedAwayResponse.ProtoReflect.Descriptor instead.
 func (*ListTurnedAwayResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListTurnedAwayResponse) GetEvents() []*Event {
@@ -3866,7 +3990,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +4002,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +4015,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{55}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{57}
 }
 
 type GetInfoResponse struct {
@@ -3914,7 +4038,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4050,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4063,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{56}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetInfoResponse) GetFirm() string {
@@ -4129,7 +4253,15 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x0eDeclineRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\"E\n" +
 	"\x0fDeclineResponse\x122\n" +
-	"\x06result\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\"A\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\"{\n" +
+	"\x17AcceptRedemptionRequest\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
+	"\x05agent\x18\x02 \x01(\tR\x05agent\x12\x12\n" +
+	"\x04isin\x18\x03 \x01(\tR\x04isin\x12\x18\n" +
+	"\apercent\x18\x04 \x01(\tR\apercent\"}\n" +
+	"\x18AcceptRedemptionResponse\x122\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\x12-\n" +
+	"\x04side\x18\x02 \x01(\v2\x19.korvane.gateway.v1.TradeR\x04side\"A\n" +
 	"\vFindRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.TargetR\x06target\"v\n" +
 	"\fFindResponse\x122\n" +
@@ -4312,11 +4444,12 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"face_today\x18\t \x01(\tR\tfaceToday\x12\x16\n" +
 	"\x06locked\x18\n" +
-	" \x01(\bR\x06locked2\x98\x10\n" +
+	" \x01(\bR\x06locked2\x87\x11\n" +
 	"\x0eGatewayService\x12U\n" +
 	"\bInstruct\x12#.korvane.gateway.v1.InstructRequest\x1a$.korvane.gateway.v1.InstructResponse\x12R\n" +
 	"\aApprove\x12\".korvane.gateway.v1.ApproveRequest\x1a#.korvane.gateway.v1.ApproveResponse\x12R\n" +
-	"\aDecline\x12\".korvane.gateway.v1.DeclineRequest\x1a#.korvane.gateway.v1.DeclineResponse\x12N\n" +
+	"\aDecline\x12\".korvane.gateway.v1.DeclineRequest\x1a#.korvane.gateway.v1.DeclineResponse\x12m\n" +
+	"\x10AcceptRedemption\x12+.korvane.gateway.v1.AcceptRedemptionRequest\x1a,.korvane.gateway.v1.AcceptRedemptionResponse\x12N\n" +
 	"\x04Find\x12\x1f.korvane.gateway.v1.FindRequest\x1a .korvane.gateway.v1.FindResponse\"\x03\x90\x02\x01\x12f\n" +
 	"\fSearchTrades\x12'.korvane.gateway.v1.SearchTradesRequest\x1a(.korvane.gateway.v1.SearchTradesResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\bListOpen\x12#.korvane.gateway.v1.ListOpenRequest\x1a$.korvane.gateway.v1.ListOpenResponse\"\x03\x90\x02\x01\x12]\n" +
@@ -4350,7 +4483,7 @@ func file_korvane_gateway_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_korvane_gateway_v1_gateway_proto_rawDescData
 }
 
-var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
 	(*Instruction)(nil),                      // 0: korvane.gateway.v1.Instruction
 	(*Trade)(nil),                            // 1: korvane.gateway.v1.Trade
@@ -4367,49 +4500,51 @@ var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
 	(*ApproveResponse)(nil),                  // 12: korvane.gateway.v1.ApproveResponse
 	(*DeclineRequest)(nil),                   // 13: korvane.gateway.v1.DeclineRequest
 	(*DeclineResponse)(nil),                  // 14: korvane.gateway.v1.DeclineResponse
-	(*FindRequest)(nil),                      // 15: korvane.gateway.v1.FindRequest
-	(*FindResponse)(nil),                     // 16: korvane.gateway.v1.FindResponse
-	(*SearchTradesRequest)(nil),              // 17: korvane.gateway.v1.SearchTradesRequest
-	(*SearchTradesResponse)(nil),             // 18: korvane.gateway.v1.SearchTradesResponse
-	(*ListOpenRequest)(nil),                  // 19: korvane.gateway.v1.ListOpenRequest
-	(*ListOpenResponse)(nil),                 // 20: korvane.gateway.v1.ListOpenResponse
-	(*ListSidesRequest)(nil),                 // 21: korvane.gateway.v1.ListSidesRequest
-	(*ListSidesResponse)(nil),                // 22: korvane.gateway.v1.ListSidesResponse
-	(*ListCancellationRequestsRequest)(nil),  // 23: korvane.gateway.v1.ListCancellationRequestsRequest
-	(*ListCancellationRequestsResponse)(nil), // 24: korvane.gateway.v1.ListCancellationRequestsResponse
-	(*GetFundingRequest)(nil),                // 25: korvane.gateway.v1.GetFundingRequest
-	(*Need)(nil),                             // 26: korvane.gateway.v1.Need
-	(*GetFundingResponse)(nil),               // 27: korvane.gateway.v1.GetFundingResponse
-	(*GetPositionsRequest)(nil),              // 28: korvane.gateway.v1.GetPositionsRequest
-	(*Position)(nil),                         // 29: korvane.gateway.v1.Position
-	(*GetPositionsResponse)(nil),             // 30: korvane.gateway.v1.GetPositionsResponse
-	(*ListOutcomesRequest)(nil),              // 31: korvane.gateway.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),             // 32: korvane.gateway.v1.ListOutcomesResponse
-	(*ReadFeedRequest)(nil),                  // 33: korvane.gateway.v1.ReadFeedRequest
-	(*FeedEvent)(nil),                        // 34: korvane.gateway.v1.FeedEvent
-	(*Payment)(nil),                          // 35: korvane.gateway.v1.Payment
-	(*ReadFeedResponse)(nil),                 // 36: korvane.gateway.v1.ReadFeedResponse
-	(*ListMandatesRequest)(nil),              // 37: korvane.gateway.v1.ListMandatesRequest
-	(*MandateStatus)(nil),                    // 38: korvane.gateway.v1.MandateStatus
-	(*ListMandatesResponse)(nil),             // 39: korvane.gateway.v1.ListMandatesResponse
-	(*ListReservationsRequest)(nil),          // 40: korvane.gateway.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),         // 41: korvane.gateway.v1.ListReservationsResponse
-	(*GetStatementRequest)(nil),              // 42: korvane.gateway.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),             // 43: korvane.gateway.v1.GetStatementResponse
-	(*GetProofRequest)(nil),                  // 44: korvane.gateway.v1.GetProofRequest
-	(*GetProofResponse)(nil),                 // 45: korvane.gateway.v1.GetProofResponse
-	(*RenewProofRequest)(nil),                // 46: korvane.gateway.v1.RenewProofRequest
-	(*RenewProofResponse)(nil),               // 47: korvane.gateway.v1.RenewProofResponse
-	(*GetCycleRequest)(nil),                  // 48: korvane.gateway.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),                 // 49: korvane.gateway.v1.GetCycleResponse
-	(*GetLogRequest)(nil),                    // 50: korvane.gateway.v1.GetLogRequest
-	(*Event)(nil),                            // 51: korvane.gateway.v1.Event
-	(*GetLogResponse)(nil),                   // 52: korvane.gateway.v1.GetLogResponse
-	(*ListTurnedAwayRequest)(nil),            // 53: korvane.gateway.v1.ListTurnedAwayRequest
-	(*ListTurnedAwayResponse)(nil),           // 54: korvane.gateway.v1.ListTurnedAwayResponse
-	(*GetInfoRequest)(nil),                   // 55: korvane.gateway.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),                  // 56: korvane.gateway.v1.GetInfoResponse
-	nil,                                      // 57: korvane.gateway.v1.GetStatementResponse.FilesEntry
+	(*AcceptRedemptionRequest)(nil),          // 15: korvane.gateway.v1.AcceptRedemptionRequest
+	(*AcceptRedemptionResponse)(nil),         // 16: korvane.gateway.v1.AcceptRedemptionResponse
+	(*FindRequest)(nil),                      // 17: korvane.gateway.v1.FindRequest
+	(*FindResponse)(nil),                     // 18: korvane.gateway.v1.FindResponse
+	(*SearchTradesRequest)(nil),              // 19: korvane.gateway.v1.SearchTradesRequest
+	(*SearchTradesResponse)(nil),             // 20: korvane.gateway.v1.SearchTradesResponse
+	(*ListOpenRequest)(nil),                  // 21: korvane.gateway.v1.ListOpenRequest
+	(*ListOpenResponse)(nil),                 // 22: korvane.gateway.v1.ListOpenResponse
+	(*ListSidesRequest)(nil),                 // 23: korvane.gateway.v1.ListSidesRequest
+	(*ListSidesResponse)(nil),                // 24: korvane.gateway.v1.ListSidesResponse
+	(*ListCancellationRequestsRequest)(nil),  // 25: korvane.gateway.v1.ListCancellationRequestsRequest
+	(*ListCancellationRequestsResponse)(nil), // 26: korvane.gateway.v1.ListCancellationRequestsResponse
+	(*GetFundingRequest)(nil),                // 27: korvane.gateway.v1.GetFundingRequest
+	(*Need)(nil),                             // 28: korvane.gateway.v1.Need
+	(*GetFundingResponse)(nil),               // 29: korvane.gateway.v1.GetFundingResponse
+	(*GetPositionsRequest)(nil),              // 30: korvane.gateway.v1.GetPositionsRequest
+	(*Position)(nil),                         // 31: korvane.gateway.v1.Position
+	(*GetPositionsResponse)(nil),             // 32: korvane.gateway.v1.GetPositionsResponse
+	(*ListOutcomesRequest)(nil),              // 33: korvane.gateway.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),             // 34: korvane.gateway.v1.ListOutcomesResponse
+	(*ReadFeedRequest)(nil),                  // 35: korvane.gateway.v1.ReadFeedRequest
+	(*FeedEvent)(nil),                        // 36: korvane.gateway.v1.FeedEvent
+	(*Payment)(nil),                          // 37: korvane.gateway.v1.Payment
+	(*ReadFeedResponse)(nil),                 // 38: korvane.gateway.v1.ReadFeedResponse
+	(*ListMandatesRequest)(nil),              // 39: korvane.gateway.v1.ListMandatesRequest
+	(*MandateStatus)(nil),                    // 40: korvane.gateway.v1.MandateStatus
+	(*ListMandatesResponse)(nil),             // 41: korvane.gateway.v1.ListMandatesResponse
+	(*ListReservationsRequest)(nil),          // 42: korvane.gateway.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),         // 43: korvane.gateway.v1.ListReservationsResponse
+	(*GetStatementRequest)(nil),              // 44: korvane.gateway.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),             // 45: korvane.gateway.v1.GetStatementResponse
+	(*GetProofRequest)(nil),                  // 46: korvane.gateway.v1.GetProofRequest
+	(*GetProofResponse)(nil),                 // 47: korvane.gateway.v1.GetProofResponse
+	(*RenewProofRequest)(nil),                // 48: korvane.gateway.v1.RenewProofRequest
+	(*RenewProofResponse)(nil),               // 49: korvane.gateway.v1.RenewProofResponse
+	(*GetCycleRequest)(nil),                  // 50: korvane.gateway.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),                 // 51: korvane.gateway.v1.GetCycleResponse
+	(*GetLogRequest)(nil),                    // 52: korvane.gateway.v1.GetLogRequest
+	(*Event)(nil),                            // 53: korvane.gateway.v1.Event
+	(*GetLogResponse)(nil),                   // 54: korvane.gateway.v1.GetLogResponse
+	(*ListTurnedAwayRequest)(nil),            // 55: korvane.gateway.v1.ListTurnedAwayRequest
+	(*ListTurnedAwayResponse)(nil),           // 56: korvane.gateway.v1.ListTurnedAwayResponse
+	(*GetInfoRequest)(nil),                   // 57: korvane.gateway.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),                  // 58: korvane.gateway.v1.GetInfoResponse
+	nil,                                      // 59: korvane.gateway.v1.GetStatementResponse.FilesEntry
 }
 var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	1,  // 0: korvane.gateway.v1.Instruction.side:type_name -> korvane.gateway.v1.Trade
@@ -4433,78 +4568,82 @@ var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	6,  // 18: korvane.gateway.v1.InstructResponse.results:type_name -> korvane.gateway.v1.Result
 	6,  // 19: korvane.gateway.v1.ApproveResponse.result:type_name -> korvane.gateway.v1.Result
 	6,  // 20: korvane.gateway.v1.DeclineResponse.result:type_name -> korvane.gateway.v1.Result
-	2,  // 21: korvane.gateway.v1.FindRequest.target:type_name -> korvane.gateway.v1.Target
-	7,  // 22: korvane.gateway.v1.FindResponse.record:type_name -> korvane.gateway.v1.Record
-	8,  // 23: korvane.gateway.v1.FindResponse.status:type_name -> korvane.gateway.v1.Status
-	8,  // 24: korvane.gateway.v1.SearchTradesResponse.trades:type_name -> korvane.gateway.v1.Status
-	7,  // 25: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
-	8,  // 26: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
-	8,  // 27: korvane.gateway.v1.ListCancellationRequestsResponse.trades:type_name -> korvane.gateway.v1.Status
-	26, // 28: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
-	26, // 29: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
-	8,  // 30: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
-	8,  // 31: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
-	29, // 32: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
-	8,  // 33: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
-	8,  // 34: korvane.gateway.v1.FeedEvent.status:type_name -> korvane.gateway.v1.Status
-	35, // 35: korvane.gateway.v1.FeedEvent.payment:type_name -> korvane.gateway.v1.Payment
-	34, // 36: korvane.gateway.v1.ReadFeedResponse.events:type_name -> korvane.gateway.v1.FeedEvent
-	3,  // 37: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
-	38, // 38: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
-	5,  // 39: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
-	5,  // 40: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
-	57, // 41: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
-	2,  // 42: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
-	0,  // 43: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
-	51, // 44: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
-	51, // 45: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
-	9,  // 46: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
-	11, // 47: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
-	13, // 48: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
-	15, // 49: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
-	17, // 50: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
-	19, // 51: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
-	21, // 52: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
-	23, // 53: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
-	25, // 54: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
-	28, // 55: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
-	31, // 56: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
-	33, // 57: korvane.gateway.v1.GatewayService.ReadFeed:input_type -> korvane.gateway.v1.ReadFeedRequest
-	37, // 58: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
-	40, // 59: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
-	42, // 60: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
-	44, // 61: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
-	46, // 62: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
-	48, // 63: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
-	50, // 64: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
-	53, // 65: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
-	55, // 66: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
-	10, // 67: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
-	12, // 68: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
-	14, // 69: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
-	16, // 70: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
-	18, // 71: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
-	20, // 72: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
-	22, // 73: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
-	24, // 74: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
-	27, // 75: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
-	30, // 76: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
-	32, // 77: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
-	36, // 78: korvane.gateway.v1.GatewayService.ReadFeed:output_type -> korvane.gateway.v1.ReadFeedResponse
-	39, // 79: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
-	41, // 80: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
-	43, // 81: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
-	45, // 82: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
-	47, // 83: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
-	49, // 84: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
-	52, // 85: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
-	54, // 86: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
-	56, // 87: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
-	67, // [67:88] is the sub-list for method output_type
-	46, // [46:67] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	6,  // 21: korvane.gateway.v1.AcceptRedemptionResponse.result:type_name -> korvane.gateway.v1.Result
+	1,  // 22: korvane.gateway.v1.AcceptRedemptionResponse.side:type_name -> korvane.gateway.v1.Trade
+	2,  // 23: korvane.gateway.v1.FindRequest.target:type_name -> korvane.gateway.v1.Target
+	7,  // 24: korvane.gateway.v1.FindResponse.record:type_name -> korvane.gateway.v1.Record
+	8,  // 25: korvane.gateway.v1.FindResponse.status:type_name -> korvane.gateway.v1.Status
+	8,  // 26: korvane.gateway.v1.SearchTradesResponse.trades:type_name -> korvane.gateway.v1.Status
+	7,  // 27: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
+	8,  // 28: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
+	8,  // 29: korvane.gateway.v1.ListCancellationRequestsResponse.trades:type_name -> korvane.gateway.v1.Status
+	28, // 30: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
+	28, // 31: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
+	8,  // 32: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
+	8,  // 33: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
+	31, // 34: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
+	8,  // 35: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
+	8,  // 36: korvane.gateway.v1.FeedEvent.status:type_name -> korvane.gateway.v1.Status
+	37, // 37: korvane.gateway.v1.FeedEvent.payment:type_name -> korvane.gateway.v1.Payment
+	36, // 38: korvane.gateway.v1.ReadFeedResponse.events:type_name -> korvane.gateway.v1.FeedEvent
+	3,  // 39: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
+	40, // 40: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
+	5,  // 41: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
+	5,  // 42: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
+	59, // 43: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
+	2,  // 44: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
+	0,  // 45: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
+	53, // 46: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
+	53, // 47: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
+	9,  // 48: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
+	11, // 49: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
+	13, // 50: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
+	15, // 51: korvane.gateway.v1.GatewayService.AcceptRedemption:input_type -> korvane.gateway.v1.AcceptRedemptionRequest
+	17, // 52: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
+	19, // 53: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
+	21, // 54: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
+	23, // 55: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
+	25, // 56: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
+	27, // 57: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
+	30, // 58: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
+	33, // 59: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
+	35, // 60: korvane.gateway.v1.GatewayService.ReadFeed:input_type -> korvane.gateway.v1.ReadFeedRequest
+	39, // 61: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
+	42, // 62: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
+	44, // 63: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
+	46, // 64: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
+	48, // 65: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
+	50, // 66: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
+	52, // 67: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
+	55, // 68: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
+	57, // 69: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
+	10, // 70: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
+	12, // 71: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
+	14, // 72: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
+	16, // 73: korvane.gateway.v1.GatewayService.AcceptRedemption:output_type -> korvane.gateway.v1.AcceptRedemptionResponse
+	18, // 74: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
+	20, // 75: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
+	22, // 76: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
+	24, // 77: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
+	26, // 78: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
+	29, // 79: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
+	32, // 80: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
+	34, // 81: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
+	38, // 82: korvane.gateway.v1.GatewayService.ReadFeed:output_type -> korvane.gateway.v1.ReadFeedResponse
+	41, // 83: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
+	43, // 84: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
+	45, // 85: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
+	47, // 86: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
+	49, // 87: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
+	51, // 88: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
+	54, // 89: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
+	56, // 90: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
+	58, // 91: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
+	70, // [70:92] is the sub-list for method output_type
+	48, // [48:70] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_korvane_gateway_v1_gateway_proto_init() }
@@ -4529,7 +4668,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 		(*Instruction_ReleaseReservation)(nil),
 	}
 	file_korvane_gateway_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{}
-	file_korvane_gateway_v1_gateway_proto_msgTypes[42].OneofWrappers = []any{
+	file_korvane_gateway_v1_gateway_proto_msgTypes[44].OneofWrappers = []any{
 		(*GetStatementRequest_Cycle)(nil),
 		(*GetStatementRequest_Day)(nil),
 	}
@@ -4539,7 +4678,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_gateway_v1_gateway_proto_rawDesc), len(file_korvane_gateway_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,6 +56,9 @@ const (
 	// StatementServiceGetFinalityProcedure is the procedure name of the StatementService's GetFinality
 	// RPC.
 	StatementServiceGetFinalityProcedure = "/korvane.v1.StatementService/GetFinality"
+	// StatementServiceGetHoldersProcedure is the procedure name of the StatementService's GetHolders
+	// RPC.
+	StatementServiceGetHoldersProcedure = "/korvane.v1.StatementService/GetHolders"
 )
 
 var (
@@ -307,6 +310,13 @@ var (
 			Procedure:  StatementServiceGetFinalityProcedure,
 		}
 	})
+	statementServiceGetHoldersSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_office_proto.Services().ByName("StatementService").Methods().ByName("GetHolders"),
+			Procedure:  StatementServiceGetHoldersProcedure,
+		}
+	})
 )
 
 // StatementServiceClient is a client for the korvane.v1.StatementService service.
@@ -321,6 +331,8 @@ type StatementServiceClient interface {
 	AwaitCredits(context.Context, *v1.AwaitCreditsRequest) (*v1.AwaitCreditsResponse, error)
 	// Says when this ledger applied the commits of some cycles. A cycle is final when both ledgers have.
 	GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error)
+	// Lists who held one security when a cycle had just been applied, however long ago. Only TitleNet's issuer may ask.
+	GetHolders(context.Context, *v1.GetHoldersRequest) (*v1.GetHoldersResponse, error)
 }
 
 // NewStatementServiceClient constructs a client for the korvane.v1.StatementService service.
@@ -341,6 +353,8 @@ type StatementServiceHandler interface {
 	AwaitCredits(context.Context, *v1.AwaitCreditsRequest) (*v1.AwaitCreditsResponse, error)
 	// Says when this ledger applied the commits of some cycles. A cycle is final when both ledgers have.
 	GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error)
+	// Lists who held one security when a cycle had just been applied, however long ago. Only TitleNet's issuer may ask.
+	GetHolders(context.Context, *v1.GetHoldersRequest) (*v1.GetHoldersResponse, error)
 }
 
 // RegisterStatementServiceHandler registers svc as the korvane.v1.StatementService implementation
@@ -353,6 +367,7 @@ func RegisterStatementServiceHandler(server *connect.Server, svc StatementServic
 		connect.Method{Spec: statementServiceGetCreditsSpec(), Handler: adapter.getCredits},
 		connect.Method{Spec: statementServiceAwaitCreditsSpec(), Handler: adapter.awaitCredits},
 		connect.Method{Spec: statementServiceGetFinalitySpec(), Handler: adapter.getFinality},
+		connect.Method{Spec: statementServiceGetHoldersSpec(), Handler: adapter.getHolders},
 	)
 }
 
@@ -377,6 +392,10 @@ func (UnimplementedStatementServiceHandler) AwaitCredits(context.Context, *v1.Aw
 
 func (UnimplementedStatementServiceHandler) GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.StatementService.GetFinality is not implemented")
+}
+
+func (UnimplementedStatementServiceHandler) GetHolders(context.Context, *v1.GetHoldersRequest) (*v1.GetHoldersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.StatementService.GetHolders is not implemented")
 }
 
 type statementServiceClient struct {
@@ -418,6 +437,14 @@ func (c *statementServiceClient) AwaitCredits(ctx context.Context, req *v1.Await
 func (c *statementServiceClient) GetFinality(ctx context.Context, req *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error) {
 	var res v1.GetFinalityResponse
 	if err := c.client.CallUnary(ctx, statementServiceGetFinalitySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *statementServiceClient) GetHolders(ctx context.Context, req *v1.GetHoldersRequest) (*v1.GetHoldersResponse, error) {
+	var res v1.GetHoldersResponse
+	if err := c.client.CallUnary(ctx, statementServiceGetHoldersSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -479,6 +506,18 @@ func (h statementServiceHandler) getFinality(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.GetFinality(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h statementServiceHandler) getHolders(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetHoldersRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetHolders(ctx, &req)
 	if err != nil {
 		return err
 	}

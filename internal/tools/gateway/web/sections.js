@@ -15,7 +15,7 @@ function describeDeal(t, info) {
   if (t.kind === "payment") return `${buys ? `Pay ${money(t.cash, info)} to ${t.seller}` : `Receive ${money(t.cash, info)} from ${t.buyer}`} with no delivery, concerning ${t.isin}`;
   const bonds = `${figure(t.quantity)} of ${t.isin}`, [take, give] = t.kind === "free" ? ["Receive", "Deliver"] : ["Buy", "Sell"];
   const deal = buys ? `${take} ${bonds} from ${t.seller}` : t.seller === info.firm ? `${give} ${bonds} to ${t.buyer}` : `${t.buyer} buys ${bonds} from ${t.seller}`;
-  return `${deal} ${price(t, info)}`;
+  return `${deal} ${price(t, info)}${t.tradeId?.startsWith("redemption:") ? ", which the buyer calls a redemption" : ""}`;
 }
 
 // describeClose says what comes back. The close itself, whose parties have changed places, is only named.

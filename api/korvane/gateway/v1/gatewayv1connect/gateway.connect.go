@@ -30,6 +30,9 @@ const (
 	GatewayServiceApproveProcedure = "/korvane.gateway.v1.GatewayService/Approve"
 	// GatewayServiceDeclineProcedure is the procedure name of the GatewayService's Decline RPC.
 	GatewayServiceDeclineProcedure = "/korvane.gateway.v1.GatewayService/Decline"
+	// GatewayServiceAcceptRedemptionProcedure is the procedure name of the GatewayService's
+	// AcceptRedemption RPC.
+	GatewayServiceAcceptRedemptionProcedure = "/korvane.gateway.v1.GatewayService/AcceptRedemption"
 	// GatewayServiceFindProcedure is the procedure name of the GatewayService's Find RPC.
 	GatewayServiceFindProcedure = "/korvane.gateway.v1.GatewayService/Find"
 	// GatewayServiceSearchTradesProcedure is the procedure name of the GatewayService's SearchTrades
@@ -96,6 +99,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Decline"),
 			Procedure:  GatewayServiceDeclineProcedure,
+		}
+	})
+	gatewayServiceAcceptRedemptionSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("AcceptRedemption"),
+			Procedure:  GatewayServiceAcceptRedemptionProcedure,
 		}
 	})
 	gatewayServiceFindSpec = sync.OnceValue(func() connect.Spec {
@@ -252,6 +262,8 @@ type GatewayServiceClient interface {
 	Approve(context.Context, *v1.ApproveRequest) (*v1.ApproveResponse, error)
 	// Ends an instruction that awaits approval. It needs the right to approve.
 	Decline(context.Context, *v1.DeclineRequest) (*v1.DeclineResponse, error)
+	// Finds a paying agent's offer to redeem the member's bonds, checks it, and instructs the side that matches it. It needs the right to instruct.
+	AcceptRedemption(context.Context, *v1.AcceptRedemptionRequest) (*v1.AcceptRedemptionResponse, error)
 	// Says what has become of an instruction, and of its trade.
 	Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error)
 	// Finds a member's open trades by a trade id or by either party's reference, however they came. The authorities look through every open trade.
@@ -304,6 +316,8 @@ type GatewayServiceHandler interface {
 	Approve(context.Context, *v1.ApproveRequest) (*v1.ApproveResponse, error)
 	// Ends an instruction that awaits approval. It needs the right to approve.
 	Decline(context.Context, *v1.DeclineRequest) (*v1.DeclineResponse, error)
+	// Finds a paying agent's offer to redeem the member's bonds, checks it, and instructs the side that matches it. It needs the right to instruct.
+	AcceptRedemption(context.Context, *v1.AcceptRedemptionRequest) (*v1.AcceptRedemptionResponse, error)
 	// Says what has become of an instruction, and of its trade.
 	Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error)
 	// Finds a member's open trades by a trade id or by either party's reference, however they came. The authorities look through every open trade.
@@ -350,6 +364,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceInstructSpec(), Handler: adapter.instruct},
 		connect.Method{Spec: gatewayServiceApproveSpec(), Handler: adapter.approve},
 		connect.Method{Spec: gatewayServiceDeclineSpec(), Handler: adapter.decline},
+		connect.Method{Spec: gatewayServiceAcceptRedemptionSpec(), Handler: adapter.acceptRedemption},
 		connect.Method{Spec: gatewayServiceFindSpec(), Handler: adapter.find},
 		connect.Method{Spec: gatewayServiceSearchTradesSpec(), Handler: adapter.searchTrades},
 		connect.Method{Spec: gatewayServiceListOpenSpec(), Handler: adapter.listOpen},
@@ -384,6 +399,10 @@ func (UnimplementedGatewayServiceHandler) Approve(context.Context, *v1.ApproveRe
 
 func (UnimplementedGatewayServiceHandler) Decline(context.Context, *v1.DeclineRequest) (*v1.DeclineResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.Decline is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) AcceptRedemption(context.Context, *v1.AcceptRedemptionRequest) (*v1.AcceptRedemptionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.AcceptRedemption is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error) {
@@ -481,6 +500,14 @@ func (c *gatewayServiceClient) Approve(ctx context.Context, req *v1.ApproveReque
 func (c *gatewayServiceClient) Decline(ctx context.Context, req *v1.DeclineRequest) (*v1.DeclineResponse, error) {
 	var res v1.DeclineResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceDeclineSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) AcceptRedemption(ctx context.Context, req *v1.AcceptRedemptionRequest) (*v1.AcceptRedemptionResponse, error) {
+	var res v1.AcceptRedemptionResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceAcceptRedemptionSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -662,6 +689,18 @@ func (h gatewayServiceHandler) decline(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.Decline(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) acceptRedemption(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.AcceptRedemptionRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AcceptRedemption(ctx, &req)
 	if err != nil {
 		return err
 	}
