@@ -199,7 +199,7 @@ func side(quantity uint64, cash string) string {
 func TestEveryCallNeedsItsOwnRight(t *testing.T) {
 	f := start(t)
 	methods := gw.File_korvane_gateway_v1_gateway_proto.Services().Get(0).Methods()
-	needs := map[string]string{"/iso20022": Instruct, procedures + "Instruct": Instruct, procedures + "Approve": Approve, procedures + "Decline": Approve}
+	needs := map[string]string{"/iso20022": Instruct, procedures + "Instruct": Instruct, procedures + "AcceptRedemption": Instruct, procedures + "Approve": Approve, procedures + "Decline": Approve}
 	for i := range methods.Len() {
 		if path := procedures + string(methods.Get(i).Name()); needs[path] == "" {
 			needs[path] = Read
