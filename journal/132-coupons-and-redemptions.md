@@ -50,7 +50,13 @@ A coupon stays a `transfer` in `accounts.csv`, and its id names it. A new kind w
 
 Whole commands with 6,002 holders, against 15 processes on four cores of a busy host with one-second cycles: `TestCouponsAndRedemptions -v -holders 6000`.
 
-@TABLE@
+| | three runs, in seconds |
+| --- | --- |
+| `holders` | 0.18 to 0.52 |
+| `coupon`, paying all | 0.80, 0.73, 0.76 |
+| `coupon`, when all are paid | 0.25, 0.41, 0.20 |
+| `redeem`, offering to all | 0.77, 0.85, 0.81 |
+| `redeem`, with a later list | 0.66, 0.97, 0.68 |
 
 Those lists were of the network's first 30 cycles. A member's balance is its last full record and up to 63 cycles of entries, so a list costs about twice as much later, and more where members trade much.
 
