@@ -214,7 +214,9 @@ func (c *caller) printEntitlements(all []servicing.Entitlement) error {
 		if e.State == servicing.Refused {
 			refusal = e.Reason
 		}
-		quantity, pledged, cash := fmt.Sprint(e.Quantity), fmt.Sprint(e.Pledged), fmt.Sprint(e.Cash)
+		quantity := fmt.Sprint(e.Quantity)
+		pledged := fmt.Sprint(e.Pledged)
+		cash := fmt.Sprint(e.Cash)
 		line := map[string]any{"member": e.Member, "quantity": quantity, "pledged": pledged, "cash": cash, "state": e.State, "reason": e.Reason, "id": e.ID}
 		cells := []string{textfile.Inert(e.Member), quantity, pledged, cash, string(e.State), string(e.Reason), e.ID}
 		out.add(line, func() []string { return cells }, func(w io.Writer) {
