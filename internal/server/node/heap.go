@@ -3,7 +3,6 @@ package node
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
 
 	"korvane.example/korvane/protocol"
 )
@@ -18,21 +17,9 @@ func warmHeap(net *protocol.Network, g protocol.Group) {
 	if g.IsLedger() {
 		size /= 4
 	}
-	claimHugePages(8 * size)
 	heap := make([]byte, size)
 	for i := 0; i < size; i += os.Getpagesize() {
 		heap[i] = 1
 	}
 	runtime.GC()
-}
-
-func claimHugePages(size int) {
-	const piece = 32 << 20
-	pieces := make([][]byte, size/piece)
-	for i := range pieces {
-		pieces[i] = make([]byte, piece)
-		adviseHugePages(pieces[i])
-	}
-	runtime.KeepAlive(pieces)
-	debug.FreeOSMemory()
 }
