@@ -2,6 +2,7 @@ package intake_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -15,8 +16,23 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// A sending is a way in which rows are sent.
+type sending struct {
+	venue  string
+	timing protocol.Timing
+	// apart has each trade go as two sides. The seller's come sidesApart batches after the buyer's.
+	apart bool
+}
+
+const sidesApart = 4
+
 // unevenBatch returns a batch in which a few members and securities are far busier than the rest.
-func unevenBatch(c *cast.Cast, number, rows int, venue string, timing protocol.Timing) []byte {
+func unevenBatch(c *cast.Cast, number, rows int, way sending) []byte {
+	venue, timing, from := way.venue, way.timing, buyer
+	if way.apart && number/sidesApart%2 == 1 {
+		from = seller
+		number -= sidesApart
+	}
 	random := rand.New(rand.NewPCG(uint64(number), 0))
 	members, securities := rand.NewZipf(random, 1.37, 1, uint64(len(c.Net.Members)/2-1)), rand.NewZipf(random, 1.37, 1, uint64(len(c.Net.Securities)-1))
 	obligations := make([]protocol.Obligation, rows)
@@ -27,6 +43,9 @@ func unevenBatch(c *cast.Cast, number, rows int, venue string, timing protocol.T
 			Buyer: c.Net.Members[2*members.Uint64()].Name, Seller: c.Net.Members[2*members.Uint64()+1].Name,
 		}
 		o.Terms = protocol.Terms{ISIN: c.Net.Securities[securities.Uint64()], Quantity: 1 + random.Uint64N(1e5), Cash: 1 + random.Uint64N(1e9), Timing: timing}
+		if way.apart {
+			*o = o.AsSide(from, fmt.Sprint(from, o.TradeID))
+		}
 		if venue == "" {
 			*o = c.Obligation(*o)
 		}
@@ -46,20 +65,20 @@ func unevenBatch(c *cast.Cast, number, rows int, venue string, timing protocol.T
 func BenchmarkStages(b *testing.B) {
 	const batches, rows = 40, 2048
 	c := cast.New(cast.WithSize(600, 3000), cast.WithVenues, func(g *protocol.Genesis) { g.RaiseLimits(1_000_000) })
-	for way, venue := range map[string]string{"signed": "", "repos": "", "venue": c.Net.Venues[0].Name} {
-		b.Run(way, func(b *testing.B) {
+	venue, tomorrow := c.Net.Venues[0].Name, cast.Today.AddDays(1)
+	for name, way := range map[string]sending{
+		"signed": {}, "sides": {apart: true}, "repos": {timing: protocol.Timing{CloseMS: uint64(tomorrow.Midnight().UnixMilli()), CloseCash: 1e9}},
+		"venue": {venue: venue}, "dated": {venue: venue, timing: protocol.Timing{SettlementDate: tomorrow}},
+	} {
+		b.Run(name, func(b *testing.B) {
 			blobs, err := blob.Open(b.TempDir())
 			if err != nil {
 				b.Fatal(err)
 			}
 			defer blobs.Close()
 			var all [][]byte
-			var timing protocol.Timing
-			if way == "repos" {
-				timing = protocol.Timing{CloseMS: uint64(cast.Today.AddDays(1).Midnight().UnixMilli()), CloseCash: 1e9}
-			}
 			for number := range batches {
-				all = append(all, unevenBatch(c, number, rows, venue, timing))
+				all = append(all, unevenBatch(c, number, rows, way))
 			}
 			times := map[string][]time.Duration{}
 			stage := func(name string, work func()) {
@@ -71,8 +90,13 @@ func BenchmarkStages(b *testing.B) {
 				k := &keeper{B: b, cast: c, dir: b.TempDir(), blobs: blobs}
 				k.open()
 				k.giveMandates()
-				for _, data := range all {
-					k.passStages(data, stage)
+				for number, data := range all {
+					k.passStages(data, func(name string, work func()) {
+						if way.apart && name == "shard" {
+							name = []string{"keep", "match"}[number/sidesApart%2]
+						}
+						stage(name, work)
+					})
 				}
 				k.must(k.records.Close())
 			}
