@@ -403,6 +403,9 @@ func validName(s string) bool { return len(s) > 0 && len(s) <= MaxName && plainT
 // plainText accepts UTF-8 without control characters. Unlike the printable
 // ones, those are the same in every version of Unicode, so all nodes agree.
 func plainText(s string) bool {
+	for len(s) > 0 && s[0]-' ' <= '~'-' ' {
+		s = s[1:]
+	}
 	for _, r := range s {
 		if unicode.IsControl(r) {
 			return false

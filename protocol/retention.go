@@ -8,7 +8,12 @@ func (d Date) Midnight() time.Time {
 }
 
 // AddDays returns the date so many days later.
-func (d Date) AddDays(days int) Date { return DateOf(d.Midnight().AddDate(0, 0, days)) }
+func (d Date) AddDays(days int) Date {
+	if month, day := d/100%100, int(d%100)+days; 1 <= month && month <= 12 && 1 <= day && day <= 28 {
+		return d - d%100 + Date(day)
+	}
+	return DateOf(time.Date(int(d/10000), time.Month(d/100%100), int(d%100)+days, 0, 0, 0, 0, time.UTC))
+}
 
 // Day returns the date on which a cycle is due to close.
 func (n *Network) Day(cycle uint64) Date { return DateOf(n.Cutoff(cycle)) }

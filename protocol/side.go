@@ -287,11 +287,20 @@ func (o *Obligation) Matches(other *Obligation) bool {
 
 // MatchWith returns what this side's acknowledgement says when it is matched with another.
 func (o *Obligation) MatchWith(other *Obligation) Match {
-	m := Match{Cash: o.Cash, Reference: other.Side.Reference, Seal: other.Seal()}
-	if other.Side.From == SellerParty {
-		m.Cash = other.Cash
+	return other.Side.MatchFor(o.Cash, other.Cash, other.Seal())
+}
+
+// MatchFor returns what the acknowledgement of this side's counterpart says, given the cash of that, and this side's own cash and seal.
+func (s Side) MatchFor(counterpartsCash, cash uint64, seal Seal) Match {
+	if s.From != SellerParty {
+		cash = counterpartsCash
 	}
-	return m
+	return Match{Cash: cash, Reference: s.Reference, Seal: seal}
+}
+
+// Ordinary reports whether this is a side with a good reference and nothing else. Such a side has no fault if its trade has none and names no venue.
+func (s Side) Ordinary() bool {
+	return (s.From == BuyerParty || s.From == SellerParty) && s == Side{From: s.From, Reference: s.Reference} && validName(s.Reference)
 }
 
 // Trade returns the identity and the terms under which an acknowledged row is saved, given the match in its answer.

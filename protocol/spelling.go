@@ -211,6 +211,16 @@ func (s *Spelling) IdentityHashes(sums []Hash) {
 	})
 }
 
+// Seals returns the [Obligation.Seal] of each row, none of which may be FromVenue. It overwrites as many hashes of room.
+func (s *Spelling) Seals(room []Hash) []Seal {
+	hashes.Sum(room[:s.Len()], nil, func(i int) []byte { return s.text[s.rows[i].start:s.rows[i].end] })
+	seals := make([]Seal, s.Len())
+	for i := range seals {
+		seals[i] = Seal(room[i][:])
+	}
+	return seals
+}
+
 // BundleLeaves sets each of leaves to the [Bundle.Leaf] of its row, under a seed. The rows must be FromVenue.
 func (s *Spelling) BundleLeaves(leaves []Hash, seed [32]byte) {
 	prefix := [1 + len(seed)]byte{} // The first byte is zero, as in every leaf.

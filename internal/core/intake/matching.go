@@ -116,7 +116,8 @@ func readSigned(r *wire.Reader) Row {
 // A waitingSide is an unmatched side with its row. Its handle is 0 if there is none.
 type waitingSide struct {
 	Row
-	handle handle
+	handle     handle
+	cachedSeal protocol.Seal
 }
 
 // inSlot returns a party's live side under a row's trade id.
@@ -125,7 +126,7 @@ func (s *Shard) inSlot(row *Row, slot place, from protocol.Party) (w waitingSide
 		return w
 	}
 	if h := s.matching.unmatched.inSlot(spotOf(row, from, slot)); s.waits(h) {
-		w.Row = s.rowOf(h)
+		s.readWaiting(h, &w)
 		if w.sameIdentity(row) {
 			w.handle = h
 		}
@@ -139,7 +140,7 @@ func (s *Shard) inBands(row *Row) (w waitingSide) {
 	if h == 0 {
 		return w
 	}
-	w.Row = s.rowOf(h)
+	s.readWaiting(h, &w)
 	wanted := row.amounts()
 	wanted.Cash = cash
 	if w.sameIdentity(row) && w.Security == row.Security && w.amounts() == wanted {
@@ -149,6 +150,9 @@ func (s *Shard) inBands(row *Row) (w waitingSide) {
 }
 
 func (s *Shard) mismatch(a, b *Row) protocol.TermSet {
+	if a.Security == b.Security && a.Kind == b.Kind && a.amounts() == b.amounts() {
+		return 0
+	}
 	return protocol.Mismatch(a.Terms(s.net), b.Terms(s.net), max(a.Side.Tolerance, b.Side.Tolerance))
 }
 
@@ -396,7 +400,7 @@ func (s *Shard) judgeRequest(row *Row, signedIn uint32) sideRuling {
 func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol.Answer, changed bool) {
 	row := a.batch.row(i)
 	a.indexes = append(a.indexes, uint32(s.saved))
-	trail := s.matching.screened.nextTrail(!maybeSaved && !a.taken.mayHave(a.key(i)))
+	trail := s.matching.nextTrail(!maybeSaved && !a.taken.mayHave(a.key(i)))
 	ruling := s.judgeOneSided(row, trail, a.batch.ConfigVersion, a.earliest, a.latest)
 	if (ruling.effect == keepSide || ruling.effect == matchSide) && s.straggles(row, a.batch.Came) {
 		ruling = refuseSide(protocol.NotReady)
@@ -443,7 +447,7 @@ func (s *Shard) keep(row *Row, trail *sideTrail, number rowNumber, signedIn uint
 		s.drop(expired)
 	}
 	if h := m.unmatched.add(u); m.whole == nil {
-		m.recent.put(h, number, row)
+		m.recent.put(h, number, row, trail.seal)
 	} else {
 		m.whole.add(sideKeyOf(s.net, row), number, row.appendSigned(nil))
 	}

@@ -114,15 +114,20 @@ func signedEarlierSide(records machine.Records, first Ref, later *Row, number ro
 	return l.side(records, number.row(), true), nil
 }
 
+// makeAPair is [protocol.Obligation.Matches] for rows.
+func (s *Shard) makeAPair(a, b *Row) bool {
+	return a.Kind == protocol.SideRow && b.Kind == protocol.SideRow && a.Side.From == b.Side.From.Other() && a.sameIdentity(b) && s.mismatch(a, b) == 0
+}
+
 // match ends two sides, saves their trade at the later one's place, and returns the later one's answer.
 func (s *Shard) match(a *answering, i int, trail *sideTrail, ruling *sideRuling) protocol.Answer {
 	m := &s.matching
 	row, first := a.batch.row(i), &ruling.opposite.Row
-	earlierSide, laterSide := first.Obligation(s.net), row.Obligation(s.net)
-	if !laterSide.Matches(&earlierSide) {
+	if !s.makeAPair(first, row) {
 		panic(fmt.Sprintf("the side %q is matched with one that does not agree with it", row.Side.Reference))
 	}
-	answer := protocol.Answer{Cycle: s.Open(), Match: laterSide.MatchWith(&earlierSide)}
+	answer := protocol.Answer{Cycle: s.Open(), Match: first.Side.MatchFor(row.Cash, first.Cash, ruling.opposite.seal(s.net))}
+	earlierAnswer := protocol.Answer{Cycle: s.Open(), Match: row.Side.MatchFor(first.Cash, row.Cash, trail.seal)}
 	ref := Ref{Cycle: s.Open(), Index: uint32(s.saved)}
 	number, earlierNumber := s.numberOfRow(i), m.unmatched.at(ruling.opposite.handle).number
 	if m.whole != nil {
@@ -151,7 +156,7 @@ func (s *Shard) match(a *answering, i int, trail *sideTrail, ruling *sideRuling)
 	if m.whole != nil {
 		s.take(trail, row, number)
 		s.end(0, row, answer)
-		s.end(ruling.opposite.handle, first, protocol.Answer{Cycle: s.Open(), Match: earlierSide.MatchWith(&laterSide)})
+		s.end(ruling.opposite.handle, first, earlierAnswer)
 		return answer
 	}
 	m.screened.relied = true
@@ -163,7 +168,7 @@ func (s *Shard) match(a *answering, i int, trail *sideTrail, ruling *sideRuling)
 	}
 	if _, lasting := s.lastDayIfLasting(row); lasting {
 		s.keepSideIfLasting(sideKeyOf(s.net, row), row, answer)
-		s.keepSideIfLasting(sideKeyOf(s.net, first), first, protocol.Answer{Cycle: s.Open(), Match: earlierSide.MatchWith(&laterSide)})
+		s.keepSideIfLasting(sideKeyOf(s.net, first), first, earlierAnswer)
 	}
 	return answer
 }

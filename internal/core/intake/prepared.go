@@ -50,7 +50,7 @@ func Prepare(net *protocol.Network, data []byte) (*Prepared, error) {
 		}
 		(*shortKey)(p.keys[row*shortKeySize:]).set(p.date(row), &p.leaves[row])
 	}
-	p.sides = hashSides(p.others)
+	p.sides = p.hashSides(p.spelling)
 	p.pageSums = make([]protocol.Hash, len(p.pageOffsets)-1)
 	hashes.Sum(p.pageSums, nil, func(page int) []byte { return data[p.pageOffsets[page]:p.pageOffsets[page+1]] })
 	return p, nil

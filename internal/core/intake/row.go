@@ -184,13 +184,15 @@ func CheckRows(net *protocol.Network, signedIn uint32, rows []Row) []protocol.Re
 	reasons := make([]protocol.Reason, len(rows))
 	var o protocol.Obligation
 	var signed []int32
+	signatures := 0
 	for i := range rows {
 		reasons[i] = rows[i].check(net, &o)
 		if reasons[i] == protocol.OK && rows[i].Signatures != nil {
 			signed = append(slices.Grow(signed, len(rows)-i), int32(i))
+			signatures += len(rows[i].signers())
 		}
 	}
-	signedDigests, owners := make([]edsig.SignedDigest, 0, 2*len(signed)), make([]int32, 0, 2*len(signed))
+	signedDigests, owners := make([]edsig.SignedDigest, 0, signatures), make([]int32, 0, signatures)
 	for j, digest := range net.ObligationDigests(len(signed), func(j int) *protocol.Obligation { return rows[signed[j]].spell(net, &o) }) {
 		row := &rows[signed[j]]
 		for _, party := range row.signers() {
@@ -212,14 +214,13 @@ func CheckRows(net *protocol.Network, signedIn uint32, rows []Row) []protocol.Re
 
 // check says what is wrong with the row, short of verifying its signatures. It may write to scratch.
 func (r *Row) check(net *protocol.Network, scratch *protocol.Obligation) (reason protocol.Reason) {
-	if r.OneSided() {
+	reason = protocol.CheckNumbered(r.TradeDate, r.TradeID, r.Buyer, r.Seller, r.Security, r.amounts())
+	if reason == protocol.OK {
+		reason = net.CheckKind(&r.Timing, r.Venue != 0)
+	}
+	if r.OneSided() && (reason != protocol.OK || r.Kind != protocol.SideRow || r.Venue != 0 || !r.Side.Ordinary()) {
 		r.spellSigned(net, scratch)
 		reason = net.CheckOneSided(scratch)
-	} else {
-		reason = protocol.CheckNumbered(r.TradeDate, r.TradeID, r.Buyer, r.Seller, r.Security, r.amounts())
-		if reason == protocol.OK {
-			reason = net.CheckKind(&r.Timing, r.Venue != 0)
-		}
 	}
 	if reason != protocol.OK || r.Signatures == nil {
 		return reason

@@ -49,6 +49,7 @@ func shortSideKey(date protocol.Date, id protocol.Hash) shortKey {
 type sideTrail struct {
 	short shortKey
 	slot  place
+	seal  protocol.Seal // only for a row of the batch that is being answered
 	// unseen says that the short key is surely not in the index, and unsaved that the identity is not.
 	unseen, unsaved bool
 
@@ -65,34 +66,35 @@ func trailOf(row *Row) *sideTrail {
 // sideHashes has what can be worked out of a batch's one-sided rows before it is ordered.
 type sideHashes struct {
 	slots []place
+	seals []protocol.Seal
 	keys  []byte // their short keys, end to end
 }
 
-func hashSides(rows []Row) (h sideHashes) {
-	var sides []*Row
-	for i := range rows {
-		if rows[i].OneSided() {
-			sides = append(slices.Grow(sides, len(rows)-i), &rows[i])
+func (c *columns) hashSides(spelling *protocol.Spelling) (h sideHashes) {
+	var sides []int
+	for i := range c.Len() {
+		if !c.plain(i) && c.row(i).OneSided() {
+			sides = append(slices.Grow(sides, c.Len()-i), i)
 		}
 	}
 	if len(sides) == 0 {
 		return h
 	}
-	var text []byte
 	sums := make([]protocol.Hash, 2*len(sides))
-	hashes.Sum(sums, nil, func(i int) []byte {
-		text = sides[i/2].appendIdentity(text[:0])
-		if i%2 == 1 {
-			text = sides[i/2].appendOwnName(text)
+	hashes.Build(sums, nil, func(b []byte, i int) []byte {
+		side := c.row(sides[i/2])
+		if i%2 == 0 {
+			return side.appendIdentity(b)
 		}
-		return text
+		return side.appendOwnName(side.appendIdentity(b))
 	})
 	h = sideHashes{slots: make([]place, len(sides)), keys: make([]byte, 0, len(sides)*shortKeySize)}
 	for i, side := range sides {
-		key := shortSideKey(side.TradeDate, sums[2*i+1])
+		key := shortSideKey(c.date(side), sums[2*i+1])
 		h.slots[i] = place(sums[2*i][:])
 		h.keys = append(h.keys, key[:]...)
 	}
+	h.seals = spelling.Pick(sides).Seals(sums)
 	return h
 }
 
@@ -107,6 +109,7 @@ type screenedSides struct {
 	// relied says that the batch is the only copy of a side.
 	relied  bool
 	scratch []byte
+	warmed  uint64 // means nothing
 }
 
 // screenSides asks the records about all of a batch's one-sided rows at once.
@@ -120,9 +123,13 @@ func (s *Shard) screenSides(h sideHashes, early bool) {
 }
 
 // nextTrail returns the trail of the batch's next one-sided row.
-func (c *screenedSides) nextTrail(unsaved bool) *sideTrail {
+func (m *matching) nextTrail(unsaved bool) *sideTrail {
+	c := &m.screened
+	if c.next%warmedSides == 0 {
+		c.warmed = m.warm(c.slots[c.next:min(c.next+warmedSides, len(c.slots))])
+	}
 	short := shortKey(c.keys[c.next*shortKeySize:])
-	c.trail = sideTrail{short: short, slot: c.slots[c.next], unseen: !c.maybeSeen[c.next] && !c.indexed.mayHave(short[:]), unsaved: unsaved}
+	c.trail = sideTrail{short: short, slot: c.slots[c.next], seal: c.seals[c.next], unseen: !c.maybeSeen[c.next] && !c.indexed.mayHave(short[:]), unsaved: unsaved}
 	c.next++
 	return &c.trail
 }

@@ -1,10 +1,11 @@
 package intake
 
 import (
-	"container/heap"
 	"iter"
 	"slices"
 	"sort"
+
+	"korvane.example/korvane/protocol"
 )
 
 // An expiryHeap has the side that expires first on top, and of several the oldest.
@@ -13,34 +14,52 @@ type expiryHeap struct {
 	sides []handle
 }
 
+// heapWidth is how many children each side has. The oldest sides are matched first, so a gap mostly sinks all the way. A level's sides are fetched from memory together.
+const heapWidth = 8
+
 func (e *expiryHeap) Len() int { return len(e.sides) }
 
-func (e *expiryHeap) Less(i, j int) bool {
-	a, b := e.of.at(e.sides[i]), e.of.at(e.sides[j])
-	return a.expiresMS < b.expiresMS || a.expiresMS == b.expiresMS && a.number < b.number
+func (u *unmatchedSide) expiresBefore(other *unmatchedSide) bool {
+	return u.expiresMS < other.expiresMS || u.expiresMS == other.expiresMS && u.number < other.number
 }
 
-func (e *expiryHeap) Swap(i, j int) {
-	e.sides[i], e.sides[j] = e.sides[j], e.sides[i]
-	e.of.at(e.sides[i]).inHeap = uint32(i)
-	e.of.at(e.sides[j]).inHeap = uint32(j)
+func (e *expiryHeap) set(i int, h handle) {
+	e.sides[i] = h
+	e.of.at(h).inHeap = uint32(i)
 }
 
-// Push does nothing, since add has appended the side, and so spared an allocation.
-func (e *expiryHeap) Push(any) {}
-
-func (e *expiryHeap) Pop() any {
-	e.sides = e.sides[:len(e.sides)-1]
-	return nil
+// rise puts a side in a gap, or as far above it as it belongs.
+func (e *expiryHeap) rise(gap int, h handle) {
+	for u := e.of.at(h); gap > 0 && u.expiresBefore(e.of.at(e.sides[(gap-1)/heapWidth])); gap = (gap - 1) / heapWidth {
+		e.set(gap, e.sides[(gap-1)/heapWidth])
+	}
+	e.set(gap, h)
 }
 
 func (e *expiryHeap) add(h handle) {
-	e.of.at(h).inHeap = uint32(len(e.sides))
 	e.sides = append(e.sides, h)
-	heap.Push(e, nil)
+	e.rise(len(e.sides)-1, h)
 }
 
-func (e *expiryHeap) remove(u *unmatchedSide) { heap.Remove(e, int(u.inHeap)) }
+func (e *expiryHeap) remove(u *unmatchedSide) {
+	gap, last := int(u.inHeap), e.sides[len(e.sides)-1]
+	e.sides = e.sides[:len(e.sides)-1]
+	if gap == len(e.sides) {
+		return
+	}
+	for first := heapWidth*gap + 1; first < len(e.sides); first = heapWidth*gap + 1 {
+		child, soonest := first, e.of.at(e.sides[first])
+		for i := first + 1; i < min(first+heapWidth, len(e.sides)); i++ {
+			if other := e.of.at(e.sides[i]); other.expiresBefore(soonest) {
+				child = i
+				soonest = other
+			}
+		}
+		e.set(gap, e.sides[child])
+		gap = child
+	}
+	e.rise(gap, last)
+}
 
 // A sideList is one sender's sides, in order of counterparty and then of age. It is kept in short
 // pieces, so that a change moves little however long it is. Only a sole piece may be empty.
@@ -51,7 +70,13 @@ type sideList struct {
 
 type listPiece struct {
 	floor SideCursor // which is after all the sides of earlier pieces, and after none of this one's
-	sides []handle
+	sides []listedSide
+}
+
+// A listedSide repeats its counterparty, so that a search need not fetch the sides that it passes.
+type listedSide struct {
+	counterparty protocol.Member
+	handle       handle
 }
 
 const pieceSides = 128
@@ -64,30 +89,36 @@ func (c SideCursor) before(d SideCursor) bool {
 	return c.Other < d.Other || c.Other == d.Other && c.Number < d.Number
 }
 
-// seek returns where a side with this cursor is, or belongs. The list must have a piece.
-func (l *sideList) seek(b *unmatchedSides, c SideCursor) (piece, index int) {
+// seek returns the piece for a cursor, and where the sides with later counterparties begin in that. The list must have a piece.
+func (l *sideList) seek(c SideCursor) (piece, end int) {
 	piece = sort.Search(len(l.pieces)-1, func(i int) bool { return c.before(l.pieces[i+1].floor) })
 	sides := l.pieces[piece].sides
-	return piece, sort.Search(len(sides), func(i int) bool { return !b.at(sides[i]).cursor().before(c) })
+	return piece, sort.Search(len(sides), func(i int) bool { return sides[i].counterparty > c.Other })
 }
 
+// add takes a side that is younger than all others.
 func (l *sideList) add(b *unmatchedSides, h handle) {
 	if l.pieces == nil {
 		l.pieces = make([]listPiece, 1)
 	}
-	p, i := l.seek(b, b.at(h).cursor())
-	sides := slices.Insert(l.pieces[p].sides, i, h)
+	u := b.at(h)
+	p, i := l.seek(u.cursor())
+	sides := slices.Insert(l.pieces[p].sides, i, listedSide{counterparty: u.counterparty, handle: h})
 	l.pieces[p].sides = sides
 	if len(sides) == pieceSides {
 		// Sides with one counterparty come in order, so the first half may never grow again, and keeps no room to.
 		first, second := slices.Clone(sides[:pieceSides/2]), slices.Delete(sides, 0, pieceSides/2)
 		l.pieces[p].sides = first
-		l.pieces = slices.Insert(l.pieces, p+1, listPiece{floor: b.at(second[0]).cursor(), sides: second})
+		l.pieces = slices.Insert(l.pieces, p+1, listPiece{floor: b.at(second[0].handle).cursor(), sides: second})
 	}
 }
 
-func (l *sideList) remove(b *unmatchedSides, u *unmatchedSide) {
-	p, i := l.seek(b, u.cursor())
+func (l *sideList) remove(b *unmatchedSides, h handle) {
+	u := b.at(h)
+	p, i := l.seek(u.cursor())
+	for i--; l.pieces[p].sides[i].handle != h; {
+		i--
+	}
 	l.pieces[p].sides = slices.Delete(l.pieces[p].sides, i, i+1)
 	for p := max(p-1, 0); p+1 < len(l.pieces) && !u.cursor().before(l.pieces[p].floor); p++ {
 		first, second := l.pieces[p].sides, l.pieces[p+1].sides
@@ -105,10 +136,11 @@ func (l *sideList) from(b *unmatchedSides, c SideCursor) iter.Seq[*unmatchedSide
 		if l.pieces == nil {
 			return
 		}
-		p, i := l.seek(b, c)
+		p, end := l.seek(c)
+		i := sort.Search(end, func(i int) bool { return !b.at(l.pieces[p].sides[i].handle).cursor().before(c) })
 		for _, piece := range l.pieces[p:] {
-			for _, h := range piece.sides[i:] {
-				if !yield(b.at(h)) {
+			for _, listed := range piece.sides[i:] {
+				if !yield(b.at(listed.handle)) {
 					return
 				}
 			}

@@ -73,59 +73,27 @@ func (s *Shard) sideInBatch(number rowNumber, signed bool) (_ Row, cycle uint64)
 		return *s.answering.batch.row(number.row()), s.Open()
 	}
 	l := s.layouts.get(s.records, s.index, number.batch())
-	if row, ok := s.matching.recent.get(s.matching.unmatched.pages.find(number), number); ok {
-		return row, l.cycle
+	var w waitingSide
+	if !signed && s.matching.recall(s.matching.unmatched.pages.find(number), &w) {
+		return w.Row, l.cycle
 	}
 	return l.side(s.records, number.row(), signed), l.cycle
 }
 
-// rowOf returns an unmatched side as it was signed.
-func (s *Shard) rowOf(h handle) Row {
+// readWaiting makes w an unmatched side, but for its handle.
+func (s *Shard) readWaiting(h handle, w *waitingSide) {
 	m := &s.matching
 	number := m.unmatched.at(h).number
 	if m.whole != nil {
-		return m.whole.row(number)
+		w.Row = m.whole.row(number)
+		return
 	}
-	row, ok := m.recent.get(h, number)
-	if !ok {
-		row, ok = carriedSide(s.records, number)
+	if m.recall(h, w) {
+		return
 	}
+	row, ok := carriedSide(s.records, number)
 	if !ok {
 		row, _ = s.sideInBatch(number, true)
 	}
-	return row
-}
-
-// recentSides is how many rows all the shards of an authority keep in memory together, in 48 MB.
-const recentSides = 1 << 18
-
-// A sideCache has the rows of the sides that were kept last, since a counterpart mostly comes soon. No answer depends on what is in it.
-type sideCache []*[slabSides]cachedSide
-
-type cachedSide struct {
-	number rowNumber
-	size   uint8
-	signed [183]byte
-}
-
-func (c sideCache) put(h handle, number rowNumber, row *Row) {
-	slab := &c[int(h/slabSides)%len(c)]
-	if *slab == nil {
-		*slab = new([slabSides]cachedSide)
-	}
-	entry := &(*slab)[h%slabSides]
-	entry.number = 0
-	if size := len(row.appendSigned(entry.signed[:0])); size <= len(entry.signed) {
-		entry.number = number
-		entry.size = uint8(size)
-	}
-}
-
-func (c sideCache) get(h handle, number rowNumber) (Row, bool) {
-	slab := c[int(h/slabSides)%len(c)]
-	if slab == nil || slab[h%slabSides].number != number {
-		return Row{}, false
-	}
-	entry := &slab[h%slabSides]
-	return readSigned(wire.NewReader(entry.signed[:entry.size])), true
+	w.Row = row
 }

@@ -250,7 +250,7 @@ func (b *unmatchedSides) release(cutoffMS int64, most int, each func(*unmatchedS
 func (b *unmatchedSides) remove(h handle) {
 	u := b.at(h)
 	b.uncount(u)
-	b.bySender[u.sender].remove(b, u)
+	b.bySender[u.sender].remove(b, h)
 	b.pages.remove(u)
 	switch link := b.linkTo(u); {
 	case u.younger == h:

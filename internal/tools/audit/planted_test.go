@@ -117,7 +117,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is acknowledged with terms on which its sides do not agree": {
 			{"../../core/intake/unmatched.go", "near && (best", "(near || true) && (best"},
 			{"../../core/intake/unmatched.go", "if !byCash {", "if !byCash || true {"},
-			{"../../core/intake/pairs.go", "if !laterSide.Matches(&earlierSide) {", "if false {"},
+			{"../../core/intake/pairs.go", "if !s.makeAPair(first, row) {", "if false {"},
 		},
 		"is rejected as cancelled, and was not": {
 			{"../../core/intake/matching.go", "case s.requested(&earlier.trade, row.Side.From.Other()):", "case true:"},
