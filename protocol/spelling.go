@@ -166,25 +166,35 @@ func (n *Network) ShardsOfSpelt(s *Spelling, identity func(row int) *Identity) [
 	return shards
 }
 
-// A PlainHead is how the identities of one venue and trade date begin.
-type PlainHead []byte
-
-// PlainHead returns the head for a listed venue.
-func (n *Network) PlainHead(venue Venue, date Date) PlainHead {
-	return (&Identity{TradeDate: date, Venue: n.VenueName(venue)}).appendHead(nil)
+// PlainOn reports whether a venue's trade of a valid date may have this timing, whatever its other terms and the network's version are. It is false if there is no timing.
+func (t Timing) PlainOn(tradeDate Date) bool {
+	return t != Timing{} && !t.HasLaterTerms() && t.check(tradeDate) == OK
 }
 
-// AddPlain is Add for a venue's trade that has no optional term. None of its texts may be longer than [MaxName].
-func (s *Spelling) AddPlain(head PlainHead, buyer, seller string, tradeID []byte, isin string, quantity, cash uint64) {
+// A PlainHead is how the rows of one venue, trade date and timing begin.
+type PlainHead struct {
+	text     []byte
+	identity uint32 // where that begins
+}
+
+// PlainHead returns the head for a listed venue, and for a timing that is zero or [Timing.PlainOn] the date.
+func (n *Network) PlainHead(venue Venue, date Date, timing Timing) PlainHead {
+	o := Obligation{Identity: Identity{TradeDate: date, Venue: n.VenueName(venue)}, Terms: Terms{Timing: timing}}
+	marked := o.appendMarked(make([]byte, 0, 48))
+	return PlainHead{text: o.appendHead(marked), identity: uint32(len(marked))}
+}
+
+// AddPlain is Add for a venue's trade that has no shape. None of its texts may be longer than [MaxName].
+func (s *Spelling) AddPlain(head *PlainHead, buyer, seller string, tradeID []byte, isin string, quantity, cash uint64) {
 	start := len(s.text)
-	b := append(s.text, head...)
+	b := append(s.text, head.text...)
 	b = append(append(b, byte(len(buyer))), buyer...)
 	b = append(append(b, byte(len(seller))), seller...)
 	b = append(append(b, byte(len(tradeID))), tradeID...)
 	afterIdentity := uint32(len(b) - start)
 	b = append(append(b, byte(len(isin))), isin...)
 	s.text = binary.AppendUvarint(binary.AppendUvarint(b, quantity), cash)
-	s.rows = append(s.rows, spelt{start: start, end: len(s.text), afterIdentity: afterIdentity, form: rowForm{fromVenue: true}})
+	s.rows = append(s.rows, spelt{start: start, end: len(s.text), identity: head.identity, afterIdentity: afterIdentity, form: rowForm{fromVenue: true}})
 }
 
 // Slice returns the rows from one up to another. They share the text, so nothing may be added to them.

@@ -64,7 +64,7 @@ func TestASpellingHasTheHashesOfItsRows(t *testing.T) {
 	var s protocol.Spelling
 	for i := range rows {
 		if o := &rows[i]; i%7 == 0 {
-			s.AddPlain(net.PlainHead(2, o.TradeDate), o.Buyer, o.Seller, []byte(o.TradeID), o.ISIN, o.Quantity, o.Cash)
+			s.AddPlain(new(net.PlainHead(2, o.TradeDate, o.Timing)), o.Buyer, o.Seller, []byte(o.TradeID), o.ISIN, o.Quantity, o.Cash)
 		} else {
 			s.Add(o)
 		}

@@ -24,6 +24,8 @@ type answering struct {
 	// taken has the short keys that this batch has put in the index.
 	taken   *keySieve
 	scratch []byte
+	// passed has, for each venue, the timings with which a plain row of this batch has passed every rule.
+	passed [protocol.MaxVenues + 1]timingSet
 
 	// acknowledged has the same answer again and again. Batches that get no other share it, so it is never written to.
 	acknowledged []protocol.Answer
@@ -87,6 +89,7 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 		a.taken = new(keySieve)
 	}
 	clear(a.taken[:])
+	clear(a.passed[:])
 	return a
 }
 

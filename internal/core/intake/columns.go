@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -10,7 +11,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Nearly all rows of a busy market are plain: a venue's trade of the batch's usual date, with no optional term, a trade id
+// Nearly all rows of a busy market are plain: a venue's trade of the batch's usual date, with no shape, one of a few timings, a trade id
 // in ASCII, and no fault in itself. A plain row is read into arrays without pointers, and its trade id stays in the batch.
 // Any other row becomes a [Row]. Nothing but the time taken depends on which a row is.
 
@@ -22,6 +23,8 @@ type columns struct {
 	terms  []netting.Obligation
 	places []rowPlace
 	others []Row
+	// timings has those of the plain rows. The first is no timing at all.
+	timings []plainTiming
 	// pageOffsets says where each page of rows begins, and where the last ends.
 	pageOffsets []uint32
 }
@@ -31,7 +34,16 @@ type rowPlace struct {
 	// at is where a plain row's trade id begins in the data. For another row it is the index among the others.
 	at uint32
 	// These are zero unless the row is plain.
-	idSize, venue uint8
+	idSize, venue, timing uint8
+}
+
+// plainTimings is how many timings a batch's plain rows may have. A market has a few settlement dates.
+const plainTimings = 8
+
+// A plainTiming has no fault for a venue's trade of the batch's usual date.
+type plainTiming struct {
+	protocol.Timing
+	encoded []byte
 }
 
 // Len returns the number of rows.
@@ -46,7 +58,7 @@ func (c *columns) plainRow(row int) Row {
 	t := &c.terms[row]
 	return Row{
 		TradeDate: c.usualDate, Buyer: t.Buyer, Seller: t.Seller, Venue: protocol.Venue(c.places[row].venue),
-		Security: t.Security, Quantity: uint64(t.Quantity), Cash: uint64(t.Cash),
+		Security: t.Security, Quantity: uint64(t.Quantity), Cash: uint64(t.Cash), Timing: c.timings[c.places[row].timing].Timing,
 	}
 }
 
@@ -105,6 +117,7 @@ func (c *columns) readRows(net *protocol.Network, count, start, end int, signatu
 	c.terms = make([]netting.Obligation, 0, count)
 	c.places = make([]rowPlace, 0, count)
 	c.pageOffsets = make([]uint32, 0, count/pageRows+2)
+	c.timings = make([]plainTiming, 1)
 	var general rowReader
 	var halves []Signatures // for one-sided rows, which have only one in the batch
 	named = true
@@ -159,17 +172,44 @@ func (c *columns) readRows(net *protocol.Network, count, start, end int, signatu
 	return named
 }
 
-// plainReach is how far takePlain may look past a row's start before it knows the size of the trade id. A bundle is longer, and follows the rows.
-const plainReach = 2 + 5*8 + 1
+// plainReach is how far takePlain may look past a row's timing before it knows the size of the trade id. A bundle is longer, and follows the rows.
+const plainReach = 5*8 + 1
+
+// timingAt returns the number among the plain timings of the one that begins some bytes, or 0 if it cannot be one.
+func (c *columns) timingAt(data []byte) uint8 {
+	for i := 1; i < len(c.timings); i++ {
+		if bytes.HasPrefix(data, c.timings[i].encoded) {
+			return uint8(i)
+		}
+	}
+	if len(c.timings) == plainTimings {
+		return 0
+	}
+	r := wire.NewReader(data)
+	timing := protocol.ReadTiming(r)
+	if r.Failed() || !timing.PlainOn(c.usualDate) {
+		return 0
+	}
+	c.timings = append(c.timings, plainTiming{Timing: timing, encoded: data[:len(data)-r.Len()]})
+	return uint8(len(c.timings) - 1)
+}
 
 // takePlain adds the row at an offset if it is plain and ends by another, and returns where it ends. Otherwise it returns zero.
 func (c *columns) takePlain(net *protocol.Network, at, end int) (next int) {
 	data := c.data
-	if at+plainReach > len(data) || data[at] != flagBundled|flagVenue {
+	if at+2 > end || data[at]&^flagTiming != flagBundled|flagVenue {
 		return 0
 	}
-	venue := data[at+1]
-	buyer, at := shortNumber(data, at+2)
+	venue, timed := data[at+1], data[at]&flagTiming != 0
+	var timing uint8
+	if timed {
+		timing = c.timingAt(data[at+2 : end])
+	}
+	at += 2 + len(c.timings[timing].encoded)
+	if timed && timing == 0 || at+plainReach > len(data) {
+		return 0
+	}
+	buyer, at := shortNumber(data, at)
 	seller, at := shortNumber(data, at)
 	security, at := shortNumber(data, at)
 	quantity, at := shortNumber(data, at)
@@ -189,7 +229,7 @@ func (c *columns) takePlain(net *protocol.Network, at, end int) (next int) {
 	c.terms = append(c.terms, netting.Obligation{
 		Buyer: protocol.Member(buyer), Seller: protocol.Member(seller), Security: protocol.Asset(security), Quantity: int64(quantity), Cash: int64(cash),
 	})
-	c.places = append(c.places, rowPlace{at: uint32(at + 1), idSize: idSize, venue: venue})
+	c.places = append(c.places, rowPlace{at: uint32(at + 1), idSize: idSize, venue: venue, timing: timing})
 	return next
 }
 
@@ -217,8 +257,8 @@ func (c *columns) spell(net *protocol.Network, spelling *protocol.Spelling, coun
 	const namesSize = 48 // is about how much longer a row is with its names and its date
 	spelling.Grow(count, count*(len(c.data)/c.Len()+namesSize))
 	var o protocol.Obligation
-	var head protocol.PlainHead
-	var venue uint8
+	var heads [plainTimings]protocol.PlainHead
+	var venues [plainTimings]uint8 // of those heads
 	for i := range count {
 		row := number(i)
 		place, t := c.places[row], &c.terms[row]
@@ -227,9 +267,10 @@ func (c *columns) spell(net *protocol.Network, spelling *protocol.Spelling, coun
 			spelling.Add(&o)
 			continue
 		}
-		if place.venue != venue {
-			venue = place.venue
-			head = net.PlainHead(protocol.Venue(venue), c.usualDate)
+		head := &heads[place.timing]
+		if place.venue != venues[place.timing] {
+			venues[place.timing] = place.venue
+			*head = net.PlainHead(protocol.Venue(place.venue), c.usualDate, c.timings[place.timing].Timing)
 		}
 		spelling.AddPlain(head, net.MemberName(t.Buyer), net.MemberName(t.Seller), c.plainID(row), net.AssetName(t.Security), uint64(t.Quantity), uint64(t.Cash))
 	}

@@ -53,6 +53,89 @@ func motleyBatch(w *story.World, random *rand.Rand) *intake.Batch {
 	return batch
 }
 
+// datedBatch returns bundles whose trades have many timings, a few of which are usual.
+func datedBatch(w *story.World, random *rand.Rand) *intake.Batch {
+	timings := []protocol.Timing{
+		{SettlementDate: cast.Today.AddDays(1)}, {}, {SettlementDate: cast.Today}, {SettlementDate: cast.Today.AddDays(1), MayHold: true},
+		{SettlementDate: cast.Today.AddDays(20)}, {LastDay: cast.Today.AddDays(1)}, {MayHold: true}, {AcceptByMS: 1}, {AcceptByMS: 1 << 42}, {AcceptByMS: 1<<42 + 1},
+	}
+	batch := motleyBatch(w, random)
+	for _, bundle := range batch.Bundles {
+		for i := range bundle.Count {
+			if row := &batch.Rows[bundle.First+i]; !strings.HasPrefix(row.TradeID, "again") {
+				row.Timing = timings[min(random.IntN(len(timings)), random.IntN(len(timings)), random.IntN(len(timings)))]
+			}
+		}
+	}
+	return batch
+}
+
+// usualBatch returns one bundle of trades for tomorrow, so that a limit falls within a run of plain rows.
+func usualBatch(w *story.World, random *rand.Rand) *intake.Batch {
+	trades := make([]protocol.Obligation, 300)
+	for i := range trades {
+		trades[i] = w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)
+		trades[i].SettlementDate = cast.Today.AddDays(1)
+	}
+	bundle, _ := w.Bundle(xams, random.Uint64(), trades)
+	batch := new(intake.Batch)
+	batch.Add(w.Net, &bundle, trades...)
+	return batch
+}
+
+func TestDatedPlainRowsTakePlacesLikeAnyOthers(t *testing.T) {
+	for name, limit := range map[string]func(*protocol.Genesis){
+		"a member's limit": func(g *protocol.Genesis) { g.DatedLimit = 700 },
+		"the total":        func(g *protocol.Genesis) { g.DatedTotal = 1500 },
+	} {
+		reasons := map[protocol.Reason]int{}
+		play := func(seed uint64, oneByOne bool) *story.World {
+			random := rand.New(rand.NewPCG(seed, 0))
+			w := mandated(t, oneShard, limit)
+			for round := range 16 {
+				if round%5 == 4 {
+					w.Cut()
+				}
+				answerBatch(t, w, []func(*story.World, *rand.Rand) *intake.Batch{datedBatch, usualBatch}[seed%2](w, random), oneByOne, reasons)
+			}
+			w.Cut()
+			return w
+		}
+		for seed := range uint64(4) {
+			wantAlike(t, play(seed, false), play(seed, true))
+		}
+		if reasons[protocol.VenueLimit] == 0 || reasons[protocol.TooLate] == 0 {
+			t.Errorf("under %s the answers were %v", name, reasons)
+		}
+	}
+}
+
+// answerBatch has a batch answered, with or without the shortcuts for plain rows, and counts the reasons.
+func answerBatch(t *testing.T, w *story.World, batch *intake.Batch, oneByOne bool, reasons map[protocol.Reason]int) {
+	batch.Cycle = w.Shards[0].Open()
+	prepared, err := intake.Prepare(w.Net, batch.Encode())
+	story.Want(t, "what parsing says", err, nil)
+	if oneByOne {
+		prepared.OneByOne()
+	}
+	w.Shards[0].TakePreparedFrom(func(protocol.Hash) *intake.Prepared { return prepared })
+	w.Block(protocol.Council, w.Store(batch))
+	answered := w.Answered[len(w.Answered)-1]
+	var items [][]byte
+	for i, o := range batch.All(w.Net) {
+		items = append(items, protocol.AppendAnswer(nil, o, answered.Answers[i]))
+		reasons[answered.Answers[i].Reason]++
+	}
+	story.Want(t, "the tree of answers", answered.Tree, protocol.TreeOf(items))
+}
+
+func wantAlike(t *testing.T, got, want *story.World) {
+	story.Want(t, "the answers", got.Answered, want.Answered)
+	story.Want(t, "the records", got.Shards[0].Records(), want.Shards[0].Records())
+	story.Want(t, "the snapshot", got.Shards[0].Snapshot(), want.Shards[0].Snapshot())
+	story.Want(t, "the last cycles' chunks", lastChunks(got), lastChunks(want))
+}
+
 func TestPlainRowsAreAnsweredAndSavedLikeAnyOthers(t *testing.T) {
 	reasons := map[protocol.Reason]int{}
 	play := func(seed uint64, oneByOne bool) *story.World {
@@ -74,31 +157,13 @@ func TestPlainRowsAreAnsweredAndSavedLikeAnyOthers(t *testing.T) {
 				w.Enact(changes[0])
 				changes = changes[1:]
 			}
-			batch.Cycle = w.Shards[0].Open()
-			prepared, err := intake.Prepare(w.Net, batch.Encode())
-			story.Want(t, "what parsing says", err, nil)
-			if oneByOne {
-				prepared.OneByOne()
-			}
-			w.Shards[0].TakePreparedFrom(func(protocol.Hash) *intake.Prepared { return prepared })
-			w.Block(protocol.Council, w.Store(batch))
-			answered := w.Answered[len(w.Answered)-1]
-			var items [][]byte
-			for i, o := range batch.All(w.Net) {
-				items = append(items, protocol.AppendAnswer(nil, o, answered.Answers[i]))
-				reasons[answered.Answers[i].Reason]++
-			}
-			story.Want(t, "the tree of answers", answered.Tree, protocol.TreeOf(items))
+			answerBatch(t, w, batch, oneByOne, reasons)
 		}
 		w.Cut()
 		return w
 	}
 	for seed := range uint64(12) {
-		got, want := play(seed, false), play(seed, true)
-		story.Want(t, "the answers", got.Answered, want.Answered)
-		story.Want(t, "the records", got.Shards[0].Records(), want.Shards[0].Records())
-		story.Want(t, "the snapshot", got.Shards[0].Snapshot(), want.Shards[0].Snapshot())
-		story.Want(t, "the last cycles' chunks", lastChunks(got), lastChunks(want))
+		wantAlike(t, play(seed, false), play(seed, true))
 	}
 	for _, reason := range []protocol.Reason{
 		protocol.OK, protocol.Conflict, protocol.NoMandate, protocol.VenueLimit, protocol.NotReady, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended,
@@ -128,8 +193,14 @@ func FuzzPlainRowsHaveNoFault(f *testing.F) {
 		story.Want(t, "the encoding", batch.Encode(), data)
 		story.Want(t, "the first fault", intake.FirstFault(intake.CheckRows(c.Net, 0, p.Unchecked())), intake.FirstFault(intake.CheckRows(c.Net, 0, batch.Rows)))
 	}
-	for shift := range 64 {
+	timings := []protocol.Timing{{SettlementDate: cast.Today}, {LastDay: cast.Today.AddDays(protocol.MaxDays), MayHold: true}, {AcceptByMS: 1 << 42}, {Kind: protocol.PaymentAlone}}
+	for seed := range 64 + len(timings) {
+		shift := seed % 64
 		o := bargain(strings.Repeat("~", 1+shift), 1<<shift)
+		if seed >= 64 {
+			shift = 9
+			o.Timing = timings[seed-64]
+		}
 		o.Venue = xams
 		o.Quantity = 1<<shift - 1
 		var batch intake.Batch

@@ -38,10 +38,10 @@ func (b *savedBatch) add(row *Row) {
 	b.runs = appendRun(b.runs, run)
 }
 
-// extend appends obligations that came just as the last did.
-func (b *savedBatch) extend(terms []netting.Obligation) {
-	b.terms = append(b.terms, terms...)
-	b.runs[len(b.runs)-1].Count += len(terms)
+// extend appends an obligation that came just as the last did.
+func (b *savedBatch) extend(terms *netting.Obligation) {
+	b.terms = append(b.terms, *terms)
+	b.runs[len(b.runs)-1].Count++
 }
 
 func (b savedBatch) end() int { return b.first + len(b.terms) }

@@ -102,7 +102,8 @@ func (b *openBound) sum() {
 	}
 }
 
-func (b *openBound) add(trade *Row, due protocol.Date, parts int64, cycle uint64, today protocol.Date) {
+// groupFor returns the group that takes an obligation which is being saved for a cycle.
+func (b *openBound) groupFor(due protocol.Date, cycle uint64, today protocol.Date) *uncounted {
 	at := len(b.uncounted) - 1
 	for at >= 0 && b.uncounted[at].due != due {
 		at--
@@ -112,8 +113,7 @@ func (b *openBound) add(trade *Row, due protocol.Date, parts int64, cycle uint64
 		b.uncounted = append(b.uncounted, uncounted{due: due})
 	}
 	b.uncounted[at].cycle = cycle
-	b.uncounted[at].counts.of(trade.Venue).add(trade.Buyer, trade.Seller, parts)
-	b.held.of(trade.Venue).add(trade.Buyer, trade.Seller, parts)
+	return &b.uncounted[at]
 }
 
 // lower returns the lower bound, given a count of the cohorts and the same of held.

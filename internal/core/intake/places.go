@@ -28,6 +28,13 @@ func (c placeCounts) get(venue protocol.Venue) partyCounts {
 	return c[venue]
 }
 
+func (c placeCounts) count(venue protocol.Venue, member protocol.Member) int64 {
+	if int(venue) >= len(c) {
+		return 0
+	}
+	return c[venue].of(member)
+}
+
 func (c *placeCounts) addAll(other placeCounts) {
 	for venue := range other {
 		c.of(protocol.Venue(venue)).addAll(&other[venue])
@@ -74,7 +81,7 @@ type places struct {
 
 // of returns how many places a member holds, and all how many a venue does, or what members have signed.
 func (p *places) of(venue protocol.Venue, member protocol.Member) int64 {
-	return p.open.lower(new(p.held.get(venue)).of(member), new(p.open.held.get(venue)).of(member))
+	return p.open.lower(p.held.count(venue, member), p.open.held.count(venue, member))
 }
 
 func (p *places) all(venue protocol.Venue) int64 {
@@ -102,11 +109,6 @@ func (p *places) sum() {
 	for _, c := range p.cohorts {
 		p.held.addAll(c.counts)
 	}
-}
-
-func (p *places) count(c *cohort, venue protocol.Venue, trade *Row, parts int) {
-	c.counts.of(venue).add(trade.Buyer, trade.Seller, int64(parts))
-	p.held.of(venue).add(trade.Buyer, trade.Seller, int64(parts))
 }
 
 // freeBefore gives up the places of the obligations whose last day is before this one.
@@ -137,24 +139,33 @@ func (s *Shard) takePlaces(trade *Row) {
 
 // takePlacesUntil takes those of some of a trade's obligations, which have these dates.
 func (s *Shard) takePlacesUntil(t protocol.Timing, trade *Row, parts int) {
-	p := &s.places
+	s.eachPlaceCount(t, trade.Venue, func(counts *partyCounts) { counts.add(trade.Buyer, trade.Seller, int64(parts)) })
+}
+
+// eachPlaceCount visits the counts to which new obligations with these dates must be added.
+func (s *Shard) eachPlaceCount(t protocol.Timing, venue protocol.Venue, add func(*partyCounts)) {
+	p, today := &s.places, s.net.Day(s.Open())
 	if s.net.FreesSettledPlaces() {
 		p.open.begin(p.cohorts, s.Open())
-		p.open.add(trade, t.SettlementDate, int64(parts), s.Open(), s.net.Day(s.Open()))
+		add(p.open.groupFor(t.SettlementDate, s.Open(), today).counts.of(venue))
+		add(p.open.held.of(venue))
 	}
 	c := p.find(endingOf(t))
 	if c == nil {
 		p.cohorts = append(p.cohorts, cohort{ending: endingOf(t), since: s.Open()})
 		c = &p.cohorts[len(p.cohorts)-1]
 	}
-	c.until = max(c.until, s.net.LastDayOf(t, s.net.Day(s.Open())))
-	p.count(c, trade.Venue, trade, parts)
+	c.until = max(c.until, s.net.LastDayOf(t, today))
+	add(c.counts.of(venue))
+	add(p.held.of(venue))
 }
 
 // freePlaces is called for each trade that is cancelled, with its first cycle.
 func (s *Shard) freePlaces(trade *Row, first uint64) {
 	if c := s.places.find(endingOf(trade.Timing)); c != nil && c.since <= first {
-		s.places.count(c, trade.Venue, trade, -trade.changeableParts())
+		parts := int64(trade.changeableParts())
+		c.counts.of(trade.Venue).add(trade.Buyer, trade.Seller, -parts)
+		s.places.held.of(trade.Venue).add(trade.Buyer, trade.Seller, -parts)
 	}
 }
 

@@ -115,8 +115,9 @@ func (l *sideList) add(b *unmatchedSides, h handle) {
 
 func (l *sideList) remove(b *unmatchedSides, h handle) {
 	u := b.at(h)
-	p, i := l.seek(u.cursor())
-	for i--; l.pieces[p].sides[i].handle != h; {
+	p, end := l.seek(u.cursor())
+	i := end - 1
+	for l.pieces[p].sides[i].handle != h {
 		i--
 	}
 	l.pieces[p].sides = slices.Delete(l.pieces[p].sides, i, i+1)
