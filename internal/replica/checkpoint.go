@@ -109,9 +109,8 @@ type checkpoints struct {
 	recentRounds, archivedRounds rounds
 	// Each of these is used only by its own scrub.
 	recentWants, archivedWants wantList
-	saving                     sync.WaitGroup
-	writing                    sync.Mutex         // held to write or remove a checkpoint's file
-	hurry                      context.CancelFunc // ends the wait before the last save
+	saves                      saveQueue
+	writing                    sync.Mutex // held to write or remove a checkpoint's file
 
 	inventory inventory
 	poll      poll
@@ -208,23 +207,18 @@ func (c *checkpoints) newest() (checkpoint, error) {
 
 // take seals the records so far, and saves the checkpoint in the background.
 func (c *checkpoints) take(ctx context.Context, next checkpoint, days days) {
-	c.finishSaving()
+	bytes := c.archive.OpenSize()
+	for _, part := range next.more {
+		bytes += len(part)
+	}
 	sealed := c.archive.Seal()
-	leisure, hurry := context.WithCancel(context.Background())
-	c.hurry = hurry
-	c.saving.Go(func() {
-		idle.For(leisure, c.self.untilCalm())
-		if err := c.save(ctx, next, sealed, days); err != nil && ctx.Err() == nil {
+	c.saves.add(bytes, c.self.untilAfterRush(), func() error {
+		err := c.save(ctx, next, sealed, days)
+		if err != nil && ctx.Err() == nil {
 			c.self.Fatal(fmt.Errorf("saving a checkpoint of %s: %w", c.name, err))
 		}
+		return err
 	})
-}
-
-func (c *checkpoints) finishSaving() {
-	if c.hurry != nil {
-		c.hurry()
-	}
-	c.saving.Wait()
 }
 
 // save writes the volumes, then the checkpoint, then the index, so that after a
@@ -333,7 +327,7 @@ var errNoCheckpoint = errors.New("the peers have no such checkpoint just now")
 // obtain gets a checkpoint of at least this height from the peers, with the history
 // that is not archived, and puts them on this disk. It may fail with errNoCheckpoint.
 func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
-	c.finishSaving()
+	c.saves.finish()
 	n := c.self
 	roster := n.Net().Roster()
 	o, holders := c.agreed(ctx)

@@ -24,11 +24,21 @@ func (s *Self) watchClock(ctx context.Context) error {
 	return nil
 }
 
-// untilCalm says how long to put off a burst of writing, so that it does not fall
-// on a cut-off. Most checkpoints are due then, since that is when trades bunch up.
+// untilCalm says how long to put off a burst of writing, so that it does not fall on a cut-off.
 func (s *Self) untilCalm() time.Duration {
-	now, cycle := s.Now(), time.Duration(s.Net().CycleMS)*time.Millisecond
-	before, after := min(cycle/3, time.Second), min(cycle/8, time.Second)
+	cycle := time.Duration(s.Net().CycleMS) * time.Millisecond
+	return s.untilClearOfCutoff(min(cycle/3, time.Second), min(cycle/8, time.Second))
+}
+
+// untilAfterRush is untilCalm for a checkpoint. Most are due in the last seconds before a cut-off, since that is when trades bunch up.
+func (s *Self) untilAfterRush() time.Duration {
+	cycle := time.Duration(s.Net().CycleMS) * time.Millisecond
+	return s.untilClearOfCutoff(max(min(cycle/3, time.Second), min(cycle/10, 12*time.Second)), min(cycle/8, 2*time.Second))
+}
+
+// untilClearOfCutoff says how long it is until the end of a stretch of time about a cut-off, or 0 outside it.
+func (s *Self) untilClearOfCutoff(before, after time.Duration) time.Duration {
+	now := s.Now()
 	// After a repair of the schedule, the cut-off of the last cycle that is due may lie days ahead. The opening of the next does not.
 	opened := s.Net().Opened(s.Net().Due(now.Add(before)) + 1)
 	return min(max(0, opened.Add(after).Sub(now)), before+after)

@@ -10,7 +10,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A checkpoint's save, and a move to the archive folder, wait for a calm moment. That is never more than two seconds away.
+// A checkpoint's save, and a move to the archive folder, wait for a calm moment. That is never more than seconds away.
 func TestWritingIsNotPutOffUntilTheCutoffOfACycleThatWasCutEarly(t *testing.T) {
 	const early = 8 * 288
 	w := story.New(t)
@@ -26,5 +26,8 @@ func TestWritingIsNotPutOffUntilTheCutoffOfACycleThatWasCutEarly(t *testing.T) {
 	}}
 	if wait := self.untilCalm(); wait > 2*time.Second {
 		t.Errorf("with %v until the next cut-off, writing is put off for %v", self.Net().Cutoff(early+1).Sub(now), wait)
+	}
+	if wait := self.untilAfterRush(); wait > 14*time.Second {
+		t.Errorf("a checkpoint is put off for %v", wait)
 	}
 }

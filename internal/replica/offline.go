@@ -172,7 +172,7 @@ type stoppedNode struct{ *Node }
 
 func (n stoppedNode) Close() (err error) {
 	for _, f := range n.Followers.byName {
-		f.finishSaving()
+		f.saves.finish()
 		err = errors.Join(err, f.archive.Close())
 	}
 	return errors.Join(err, n.Fetcher.Blobs.Close(), n.Fetcher.lasting.Close(), n.Folder.Close())
@@ -269,7 +269,7 @@ func (f *Follower[M, Out]) Drain(ctx context.Context, w *Workshop, upTo uint64) 
 func (f *Follower[M, Out]) Feed(ctx context.Context, block consensus.Block) error {
 	if f.due() {
 		f.takeCheckpoint(ctx)
-		f.hurry()
+		f.saves.hurry()
 	}
 	return cmp.Or(ctx.Err(), f.apply(ctx, block))
 }
@@ -277,7 +277,7 @@ func (f *Follower[M, Out]) Feed(ctx context.Context, block consensus.Block) erro
 // Checkpoint saves what has been fed, so that a node can start from there.
 func (f *Follower[M, Out]) Checkpoint(ctx context.Context) {
 	f.takeCheckpoint(ctx)
-	f.finishSaving()
+	f.saves.finish()
 }
 
 // HeldHeads returns the signed heads of a group, which may be its own, that this node holds. They are not verified.
