@@ -106,9 +106,9 @@ type accounts struct {
 	sections []protocol.Asset
 	// before says how many accounts come before each section.
 	before []int
-	// sorted is how many accounts are numbered in order, and lateNames has the names of the rest, by number.
-	sorted    int
-	lateNames []protocol.Account
+	// sorted is how many accounts are numbered in order, and latePlaces has the rest, by number.
+	sorted     int
+	latePlaces []latePlace
 	// numbered is by asset: how many of its accounts have numbers.
 	numbered []uint32
 }
@@ -215,7 +215,8 @@ func (as *accounts) assetOf(number uint32) int {
 
 func (as *accounts) withNumber(number uint32) *account {
 	if int(number) >= as.sorted {
-		return as.find(as.lateNames[int(number)-as.sorted], number)
+		place := as.latePlaces[int(number)-as.sorted]
+		return &as.assets[place.asset].accounts[place.index]
 	}
 	a := &as.assets[as.assetOf(number)]
 	return &a.accounts[number-a.first]
@@ -223,10 +224,10 @@ func (as *accounts) withNumber(number uint32) *account {
 
 // find is withNumber for one who also knows the name.
 func (as *accounts) find(name protocol.Account, number uint32) *account {
-	a := &as.assets[name.Asset()]
 	if int(number) >= as.sorted {
-		return &a.accounts[a.index(name.Member())]
+		return as.withNumber(number)
 	}
+	a := &as.assets[name.Asset()]
 	return &a.accounts[number-a.first]
 }
 
@@ -241,11 +242,22 @@ type visit struct {
 // inOrder visits a section's accounts in the order of their names.
 func (as *accounts) inOrder(section int, funds Funds, each func(*visit)) {
 	var v visit
+	var buffer []uint64
 	for id := as.sections[section]; id < as.sections[section+1]; id++ {
 		a, held := &as.assets[id], funds.in(id)
-		for index := range uint32(len(a.accounts)) {
-			if a.late != nil {
-				index = a.late.order[index]
+		var late []uint64
+		if a.late != nil {
+			buffer = a.lateByMember(buffer[:0])
+			late = buffer
+		}
+		early := uint32(0)
+		for range a.accounts {
+			index := early
+			if len(late) > 0 && (early == a.late.first || protocol.Member(late[0]>>32) < a.accounts[early].member) {
+				index = uint32(late[0])
+				late = late[1:]
+			} else {
+				early++
 			}
 			v.account = &a.accounts[index]
 			v.name = protocol.AccountOf(v.member, id)

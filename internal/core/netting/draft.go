@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/protocol"
 )
 
 // A draft is a fit of a large book that is still growing. A repair takes in the obligations that have come or been struck
@@ -15,6 +16,8 @@ type draft struct {
 	// fitted is how many obligations the draft has taken in, and wasStruck has those that were struck then.
 	fitted    int
 	wasStruck bitmap
+	// funded is how many accounts it has taken in.
+	funded int
 	// lacks has, by side, the sum of the notes' lacks.
 	lacks [2]Sum
 
@@ -60,7 +63,7 @@ func (t *Tally) Draft(struck []uint32, request Request, members int) Fit {
 	return t.redraft(struck, request, members, true)
 }
 
-// Mend repairs the draft, if there is one and members do not lack much cash, and says nothing of the result. So its cost follows what has changed, and not the failures.
+// Mend repairs the draft, if there is one and members do not lack much cash, and says nothing of the result.
 func (t *Tally) Mend(struck []uint32, request Request, members int) {
 	t.replaced = nil
 	if t.draft != nil {
@@ -121,7 +124,9 @@ func (t *Tally) redraft(struck []uint32, request Request, members int, described
 		}
 		if !fit.Unsearched {
 			t.draft.listFailures()
-			t.draft.makeRoom()
+			t.draft.makeRoom(described)
+			t.named = newBitmap(t.count)
+			t.namedSince = t.length
 		}
 		return fit
 	})
@@ -192,33 +197,48 @@ func (d *draft) grow() {
 	for _, set := range []*bitmap{&d.touched.has, &d.moved, &d.wanting, &d.shortAtFirst} {
 		*set = set.grown(d.count)
 	}
-	d.standings = extended(d.standings, d.count)
-	d.notes = extended(d.notes, d.count)
-	d.arrears = extended(d.arrears, d.count)
-	d.watches = extended(d.watches, d.count)
+	d.resize(d.count, 0)
 }
 
 func extended[T any](list []T, length int) []T { return append(list, make([]T, length-len(list))...) }
 
-// roomy returns the same list, with the capacity for it to grow a little.
-func roomy[T any](list []T) []T {
-	if cap(list)-len(list) >= len(list)/32 {
-		return list
+// resized returns a list of a length, with room for so many more. To move millions takes a tenth of a second, so one that it moves can grow by half.
+func resized[T any](list []T, length, room int) []T {
+	if cap(list) >= length+room {
+		return list[:length]
 	}
-	return append(make([]T, 0, len(list)+len(list)/8), list...)
+	moved := make([]T, length, length+max(room, min(length/2, mostRoom)))
+	parallel.GuardedStretches(len(list), 1<<16, func(start, end int) { copy(moved[start:], list[start:end]) })
+	return moved
 }
 
-// makeRoom allocates, while there is time, what the next repair will need.
-func (d *draft) makeRoom() {
-	for _, set := range []*bitmap{&d.out, &d.aside, &d.struck, &d.wasStruck, &d.listed, &d.blamed[payment], &d.blamed[delivery]} {
-		*set = roomy(*set)
+// mostRoom bounds what a list reserves.
+const mostRoom = 1 << 22
+
+// resize gives the lists by account a length, and room for so many more.
+func (d *draft) resize(length, room int) {
+	lists := []func(){
+		func() { d.standings = resized(d.standings, length, room) },
+		func() { d.notes = resized(d.notes, length, room) },
+		func() { d.arrears = resized(d.arrears, length, room) },
+		func() { d.watches = resized(d.watches, length, room) },
 	}
-	d.standings = roomy(d.standings)
-	d.notes = roomy(d.notes)
-	d.arrears = roomy(d.arrears)
-	d.watches = roomy(d.watches)
+	parallel.GuardedEach(len(lists), func(i int) { lists[i]() })
+}
+
+// makeRoom allocates, while there is time, what the next repair will need. A draft has more time than a mend, and prepares for a rush.
+func (d *draft) makeRoom(forRush bool) {
+	for _, set := range []*bitmap{&d.out, &d.aside, &d.struck, &d.wasStruck, &d.listed, &d.blamed[payment], &d.blamed[delivery]} {
+		*set = resized(*set, len(*set), len(*set)/16)
+	}
+	room := d.count / 16
+	if forRush {
+		room = min(d.count/3, mostRoom/2)
+	}
+	d.resize(d.count, room)
 	d.moves.reserve()
 	d.wanted.reserve()
+	d.reserveBlame()
 }
 
 // repair brings the draft up to date with its book. If it reports false, so much has changed that the book must be fitted afresh.
@@ -248,7 +268,7 @@ func (d *draft) repair(b largeBook, request Request) bool {
 		d.aside.remove(position)
 	}
 	waiting := slices.Clone(d.aside)
-	short = d.untie(short, risen, d.length-d.fitted)
+	short = d.untieAgain(short, risen)
 	p := newPeeler(d.fitting)
 	p.firm = link(d.fitted)
 	p.rewound = newBitmap(d.count)
@@ -271,6 +291,24 @@ func (d *draft) repair(b largeBook, request Request) bool {
 	d.eachEntry(d.out.without(waiting), d.seat)
 	d.finish()
 	return true
+}
+
+// smallKnot is the most deliveries of a knot that a repair does not untie again for a sale from an empty account.
+const smallKnot = 256
+
+// untieAgain is untie for a repair. Most failures are sales from accounts that neither hold nor receive anything, which leave no choice to make.
+func (d *draft) untieAgain(short []shortAccount, risen []uint32) []shortAccount {
+	var empty []shortAccount
+	short = slices.DeleteFunc(short, func(a shortAccount) bool {
+		id := a.name.Asset()
+		isEmpty := d.Prompt && id != protocol.Cash && d.notes[a.number].ceiling == 0 && d.assets[id].deliveries <= smallKnot
+		if isEmpty {
+			empty = append(empty, a)
+		}
+		return isEmpty
+	})
+	short = d.untie(short, risen, d.length-d.fitted)
+	return append(short, slices.DeleteFunc(empty, func(a shortAccount) bool { return !d.standings[a.number].level.Negative() })...)
 }
 
 // peelWhole is the peel of a book that has no earlier choice.

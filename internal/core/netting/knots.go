@@ -161,7 +161,7 @@ func (l Limits) leastKnot() int { return min(leastKnot, 2+l.Small) }
 
 func (as *accounts) assetAt(number uint32) protocol.Asset {
 	if late := int(number) - as.sorted; late >= 0 {
-		return as.lateNames[late].Asset()
+		return as.latePlaces[late].asset
 	}
 	return protocol.Asset(as.assetOf(number))
 }

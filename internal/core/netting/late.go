@@ -1,7 +1,6 @@
 package netting
 
 import (
-	"cmp"
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
@@ -13,7 +12,12 @@ import (
 type lateAccounts struct {
 	first   uint32   // the index of the first
 	numbers []uint32 // by index, from that one on
-	order   []uint32 // the indexes of all the security's accounts, by member
+}
+
+// A latePlace says where a late account is.
+type latePlace struct {
+	asset protocol.Asset
+	index uint32
 }
 
 // numberLate numbers the securities accounts that have no number yet.
@@ -34,7 +38,7 @@ func (as *accounts) numberLate() {
 			count += more
 		}
 	}
-	as.lateNames = append(as.lateNames, make([]protocol.Account, count-as.count)...)
+	as.latePlaces = extended(as.latePlaces, count-as.sorted)
 	parallel.GuardedStretches(len(grown), overlap, func(start, end int) {
 		for _, g := range grown[start:end] {
 			as.numberFrom(g.id, g.number)
@@ -43,31 +47,25 @@ func (as *accounts) numberLate() {
 	as.divide()
 }
 
-// numberFrom gives a security's newest accounts consecutive numbers, and their places in its order.
+// numberFrom gives a security's newest accounts consecutive numbers.
 func (as *accounts) numberFrom(id protocol.Asset, number int) {
-	a, numbered := &as.assets[id], as.numbered[id]
+	a := &as.assets[id]
 	if a.late == nil {
-		a.late = &lateAccounts{first: numbered, order: make([]uint32, numbered, len(a.accounts))}
-		for index := range numbered {
-			a.late.order[index] = index
-		}
+		a.late = &lateAccounts{first: as.numbered[id]}
 	}
-	var fresh []uint32
-	for index := numbered; int(index) < len(a.accounts); index++ {
-		fresh = append(fresh, index)
+	for index := as.numbered[id]; int(index) < len(a.accounts); index++ {
 		a.late.numbers = append(a.late.numbers, uint32(number))
-		as.lateNames[number-as.sorted] = protocol.AccountOf(a.accounts[index].member, id)
+		as.latePlaces[number-as.sorted] = latePlace{asset: id, index: index}
 		number++
 	}
-	byMember := func(i, j uint32) int { return cmp.Compare(a.accounts[i].member, a.accounts[j].member) }
-	slices.SortFunc(fresh, byMember)
-	a.late.order = append(a.late.order, fresh...)
-	order, end := a.late.order, int(numbered)
-	for i, index := range slices.Backward(fresh) {
-		at, _ := slices.BinarySearchFunc(order[:end], index, byMember)
-		copy(order[at+i+1:], order[at:end])
-		order[at+i] = index
-		end = at
-	}
 	as.numbered[id] = uint32(len(a.accounts))
+}
+
+// lateByMember appends each late account's member and index as one number, in order.
+func (a *asset) lateByMember(list []uint64) []uint64 {
+	for index := a.late.first; int(index) < len(a.accounts); index++ {
+		list = append(list, uint64(a.accounts[index].member)<<32|uint64(index))
+	}
+	slices.Sort(list)
+	return list
 }

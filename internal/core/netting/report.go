@@ -19,10 +19,10 @@ type report struct {
 	moved, unblamed bitmap
 	// asked has those that are in wanted.
 	asked bitmap
-	// sellers is by stripe.
-	sellers []sellerNumbers
-	moves   list[protocol.Leg]
-	wanted  list[protocol.Account]
+	// shortfalls is the last blame, unless that was too long to keep, and unused has the memory for the next.
+	shortfalls, unused shortfallList
+	moves             list[protocol.Leg]
+	wanted            list[protocol.Account]
 }
 
 // describe returns the draft as a fit.
@@ -31,7 +31,10 @@ func (d *draft) describe() Fit {
 		return Fit{Unsearched: true, Panic: d.panics}
 	}
 	fit := Fit{LeastLost: greaterLack([][2]Sum{d.lacks}), Panic: d.panics}
-	fit.Excluded, fit.Lost = d.blameAgain()
+	blamed := d.blameAgain()
+	fit.Excluded = slices.Clip(blamed.shortfalls)
+	fit.Lost = blamed.lost
+	d.shortfalls.given = true
 	d.listMoved()
 	fit.Legs = d.moves.give()
 	fit.Wanting = d.wanted.give()
@@ -46,30 +49,54 @@ func (d *draft) describe() Fit {
 	return fit
 }
 
-// keepLists takes the place of describe after a mend. It blames nobody, and leaves the cut only the accounts that move later.
+// keepLists takes the place of describe after a mend. It leaves the cut only the accounts that move later.
 func (d *draft) keepLists() {
-	d.unblamed = d.unblamed.grown(d.count)
-	for w, word := range d.moved {
-		d.unblamed[w] |= word
+	if d.keepsBlame() {
+		d.blameAgain()
+	} else {
+		d.unblamed = d.unblamed.grown(d.count)
+		for w, word := range d.moved {
+			d.unblamed[w] |= word
+		}
 	}
 	d.listMoved()
 }
 
+// A draft keeps its blame while at most a part in keptPart of the book fails. That takes 56 bytes for each failure.
+const keptPart = 4
+
+func (d *draft) keepsBlame() bool {
+	ranks := d.out.ranks(d.struck)
+	return ranks[len(ranks)-1] <= d.length/keptPart
+}
+
+// reserveBlame makes room for the next blame, if the last is kept.
+func (d *draft) reserveBlame() {
+	count := len(d.shortfalls.shortfalls)
+	d.unused.shortfalls = reserved(d.unused.shortfalls, count)
+	d.unused.sellers = reserved(d.unused.sellers, count)
+}
+
 // blameAgain is blame, but an obligation stays blamed on the same account for as long as that has not moved.
-func (d *draft) blameAgain() (shortfalls []Shortfall, lost Sum) {
+func (d *draft) blameAgain() shortfallList {
 	for _, blamed := range d.blamed {
 		for w := range blamed {
 			blamed[w] &= d.out[w] &^ d.struck[w]
 		}
 	}
-	d.sellers = extended(d.sellers, d.out.stripes())
 	d.asked = d.asked.grown(d.count)
 	stale := d.unblamed.grown(d.count)
 	d.unblamed = nil
 	for w, word := range d.moved {
 		stale[w] |= word
 	}
-	return d.listShortfalls(d.sellers, func(position uint32, o *Obligation, seller uint32) protocol.Leg {
+	keeps, old, spare := d.keepsBlame(), d.shortfalls, shortfallList{}
+	if keeps {
+		spare = shortfallList{shortfalls: d.unused.shortfalls, sellers: append(d.unused.sellers, 0)}
+	}
+	d.shortfalls = shortfallList{}
+	d.unused = shortfallList{}
+	list := d.listShortfalls(old, spare, stale, func(position uint32, o *Obligation, seller uint32) protocol.Leg {
 		numbers := [2]uint32{payment: uint32(o.Buyer), delivery: seller}
 		for side, number := range numbers {
 			if d.blamed[side].has(position) && !stale.has(number) {
@@ -87,6 +114,14 @@ func (d *draft) blameAgain() (shortfalls []Shortfall, lost Sum) {
 		}
 		return short
 	})
+	if keeps {
+		d.shortfalls = list
+		d.unused.sellers = old.sellers[:0]
+		if !old.given {
+			d.unused.shortfalls = old.shortfalls
+		}
+	}
+	return list
 }
 
 // listMoved corrects the lists of accounts for those that have moved, or have just been blamed.
@@ -148,12 +183,16 @@ func (l *list[T]) give() []T {
 	return slices.Clip(l.items)
 }
 
-// reserve makes room for a little more than the items, in memory that the host has handed over already.
-func (l *list[T]) reserve() {
-	if cap(l.spare) < len(l.items)+len(l.items)/32 {
-		l.spare = make([]T, len(l.items)+len(l.items)/16)
-		clear(l.spare)
+func (l *list[T]) reserve() { l.spare = reserved(l.spare, len(l.items)) }
+
+// reserved returns an empty list with room for a little more than so many items, in memory that the host has handed over already.
+func reserved[T any](spare []T, length int) []T {
+	if cap(spare) >= length+length/16 {
+		return spare[:0]
 	}
+	spare = make([]T, length+length/4)
+	parallel.GuardedStretches(len(spare), 1<<16, func(start, end int) { clear(spare[start:end]) })
+	return spare[:0]
 }
 
 // correct replaces or removes the item of each account that some sorted corrections name.

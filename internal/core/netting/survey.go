@@ -1,6 +1,7 @@
 package netting
 
 import (
+	"math/bits"
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
@@ -16,6 +17,8 @@ type note struct {
 	ceiling int64 // its funds and all its credits
 	// lack is the least value that it must leave out. A price that others have paid since leaves that true.
 	lack int64
+	// funds spares a search of the lists. It is set for the first [draft.funded] accounts.
+	funds int64
 }
 
 // surveyAccounts is how many accounts one core takes at a time.
@@ -27,30 +30,67 @@ func partsOf(numbers []uint32) int { return len(numbers)/surveyAccounts + 1 }
 func (d *draft) eachAccount(numbers []uint32, each func(part int, v *visit)) {
 	parallel.GuardedStretches(len(numbers), surveyAccounts, func(start, end int) {
 		var visits [overlap]visit
+		var assets [overlap]protocol.Asset
 		id := 0
 		for some := range slices.Chunk(numbers[start:end], overlap) {
 			for i, number := range some {
 				v := &visits[i]
 				v.number = number
 				if late := int(number) - d.sorted; late >= 0 {
-					v.name = d.lateNames[late]
-					v.account = d.find(v.name, number)
+					place := d.latePlaces[late]
+					v.account = &d.assets[place.asset].accounts[place.index]
+					assets[i] = place.asset
 					continue
 				}
 				if id+1 < len(d.assets) && d.assets[id+1].first <= number {
 					id = sorted.Gallop(id+1, len(d.assets), func(i int) bool { return d.assets[i].first > number }) - 1
 				}
 				v.account = &d.assets[id].accounts[number-d.assets[id].first]
-				v.name = protocol.AccountOf(v.member, protocol.Asset(id))
+				assets[i] = protocol.Asset(id)
+			}
+			// These passes are short, so that the processor can wait for many cache misses at once.
+			for i, number := range some {
+				v := &visits[i]
+				v.name = protocol.AccountOf(v.member, assets[i])
+				v.funds = d.notes[number].funds
 			}
 			d.warm(some)
+			known, _ := slices.BinarySearch(some, uint32(d.funded))
+			d.Funds.lookUp(visits[known:len(some)])
 			for i := range some {
-				visits[i].funds = d.Funds.Of(visits[i].name)
 				each(start/surveyAccounts, &visits[i])
 			}
 		}
 	})
 	d.steps += int64(len(numbers))
+}
+
+// lookUp is Of for a few visits. Their searches go in step, and without branches, so that their cache misses overlap.
+func (f Funds) lookUp(visits []visit) {
+	var lists [overlap][]protocol.Leg
+	var from, count [overlap]int
+	longest := 0
+	for i := range visits {
+		lists[i] = f.in(visits[i].name.Asset())
+		count[i] = len(lists[i])
+		longest = max(longest, count[i])
+	}
+	for ; longest > 1; longest -= longest / 2 {
+		for i := range visits {
+			if half := count[i] / 2; half > 0 {
+				_, beyond := bits.Sub64(uint64(visits[i].name), uint64(lists[i][from[i]+half].Account), 0)
+				from[i] += half & int(beyond-1)
+				count[i] -= half
+			}
+		}
+	}
+	for i := range visits {
+		v := &visits[i]
+		v.funds = 0
+		if count[i] > 0 && lists[i][from[i]].Account == v.name {
+			v.funds = lists[i][from[i]].Amount
+		}
+	}
 }
 
 // touchRefunded touches the book's accounts in which some new funds differ from the draft's.
@@ -66,7 +106,9 @@ func (d *draft) touchRefunded(funds Funds) {
 			changes, _ := protocol.SubtractLegs(now, before) // No funds are negative, so it is exact.
 			for _, change := range changes {
 				if member := change.Account.Member(); id == protocol.Cash && int(member) < d.members() || id != protocol.Cash && a.slotOf(member).after != 0 {
-					parts[section] = append(parts[section], d.numberOf(change.Account))
+					number := d.numberOf(change.Account)
+					d.notes[number].funds += change.Amount
+					parts[section] = append(parts[section], number)
 				}
 			}
 		}
@@ -76,13 +118,26 @@ func (d *draft) touchRefunded(funds Funds) {
 	}
 }
 
-// touchNew touches the accounts of the obligations that have come since the draft.
+// touchNew touches the accounts of the obligations that have come since the draft. The tally has usually marked them as it posted them.
 func (d *draft) touchNew() {
-	positions := make([]uint32, d.length-d.fitted)
-	for i := range positions {
-		positions[i] = uint32(d.fitted + i)
+	if d.Prompt && d.named != nil && d.namedSince == d.fitted {
+		for w, word := range d.named {
+			d.touched.has[w] |= word
+		}
+		for number := d.funded; number < d.count; number++ {
+			d.touched.has.add(uint32(number))
+		}
+		d.steps += int64(d.length - d.fitted)
+	} else {
+		positions := make([]uint32, d.length-d.fitted)
+		for i := range positions {
+			positions[i] = uint32(d.fitted + i)
+		}
+		d.eachEntry(positions, d.touched.addAll)
 	}
-	d.eachEntry(positions, d.touched.addAll)
+	if d.Prompt {
+		d.touched.list = d.touched.has.list()
+	}
 }
 
 // heedStrikes changes the levels so that the survey, which adds the change in each account's sums, leaves them true.
@@ -117,7 +172,7 @@ func (d *draft) survey() (short []shortAccount, risen []uint32) {
 	d.eachAccount(numbers, func(part int, v *visit) {
 		found := &findings[part]
 		old, s := &d.notes[v.number], &d.standings[v.number]
-		now, side := note{balance: v.net.Plus(v.funds)}, sideOf(v.name)
+		now, side := note{balance: v.net.Plus(v.funds), funds: v.funds}, sideOf(v.name)
 		now.ceiling = now.balance.Add(v.outflow).Capped()
 		if now.balance.Negative() {
 			d.shortAtFirst.addShared(v.number)
@@ -134,6 +189,7 @@ func (d *draft) survey() (short []shortAccount, risen []uint32) {
 			found.short = append(found.short, shortAccount{name: v.name, number: v.number})
 		}
 	})
+	d.funded = d.count
 	for _, found := range findings {
 		short = append(short, found.short...)
 		risen = append(risen, found.risen...)
