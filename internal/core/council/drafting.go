@@ -129,6 +129,7 @@ func (t *Tally) DraftDue() func() Draft {
 	}
 	d := &t.drafting
 	d.busy = true
+	fresh := t.rows.Len() - d.fitted
 	d.fitted = t.rows.Len()
 	m, members := d.marks.list[d.passed], len(d.rules.Members)
 	struck, request := union(held, t.untried(t.venues.over)), requestUnder(d.rules, m.funds)
@@ -138,7 +139,7 @@ func (t *Tally) DraftDue() func() Draft {
 	return func() Draft {
 		if m.mend {
 			t.rows.Mend(struck, request, members)
-			return Draft{Mend: true}
+			return Draft{Mend: true, Mended: fresh}
 		}
 		fit := t.rows.Draft(struck, request, members)
 		return Draft{Legs: fit.Legs, Wanting: fit.Wanting, Whole: t.rows.MayAbandonDraft()}

@@ -205,6 +205,8 @@ type Draft struct {
 	Wanting []protocol.Account
 	// Mend says that it is only a mend, which has neither. Whole says that it is no repair, and so counts only once five authorities have it.
 	Mend, Whole bool
+	// Mended is how many obligations were new to a mend.
+	Mended int
 }
 
 // stageDraft sends a draft ahead to the ledgers, and records how it differs from the last. It locks nothing, and

@@ -17,6 +17,7 @@ import (
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/core/netting/timetable"
 	"korvane.example/korvane/internal/lab/books"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/storage/auditlog"
@@ -115,30 +116,15 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	clear(n.took)
 	n.fund(held)
 	n.height = uint64(s.blocks() - s.lateBlocks() - 1)
-	n.exchange(n.toCouncil(machine.Bulletin{Claim: c.NextDraftStep().Vote}))
+	n.toCouncil()
 	tally := c.NewTally()
 	tally.Heed(c.Marks())
 	n.step("begin", func() { tally.Begin(tally.Backlog().Open(c.records)) })
 	late, _ := s.streamEarly(tally)
-	for shard := range s.shards {
-		tally.Reached(shard, n.height)
+	n.draft(tally)
+	if len(late) > leastLate {
+		late = n.rush(tally, late)
 	}
-	var draft Draft
-	n.step("draft", func() { draft = tally.DraftDue()() })
-	tally.PassMark(draft)
-	n.step("stage", func() {
-		n.toCouncil(machine.Bulletin{Claim: c.NextDraftStep().Vote})
-		job := c.Job()
-		job.Stage(draft)
-		n.exchange(c.Resume(job))
-	})
-	n.step("mends", func() {
-		for len(late) > leastLate { // As the timetable has them, each when a third of the time has gone.
-			count := len(late) - max(leastLate, len(late)*2/3)
-			n.step("last-mend", func() { n.mend(tally, late[:count]) })
-			late = late[count:]
-		}
-	})
 	n.exchange(n.vote(protocol.BalanceCheckDue))
 	runtime.GC()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // Three nodes share this heap, so its collections would be like none of theirs.
@@ -166,7 +152,7 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 		job = c.Job()
 	})
 	n.step("apply", func() { said = n.toLedgers(job.Issued()) })
-	n.took["path"] = n.took["tally"] + n.took["propose"] + max(n.took["record"], n.took["lock"]) + n.took["decide"] + n.took["apply"]
+	n.took["path"] = n.took["overrun"] + n.took["tally"] + n.took["propose"] + max(n.took["record"], n.took["lock"]) + n.took["decide"] + n.took["apply"]
 	n.step("conclude", func() {
 		job.Run(nil)
 		c.Resume(job)
@@ -176,27 +162,102 @@ func (n *bareNetwork) play(s streamedBook, held link.Funds) {
 	c.records.(*spilledRecords).spill()
 }
 
-// mend tallies some more blocks, and has the draft take them in.
-func (n *bareNetwork) mend(tally *Tally, blocks [][]intake.Chunk) {
-	n.height += uint64(len(blocks))
-	n.toCouncil(machine.Bulletin{Claim: n.c.NextDraftStep().Mend})
+// fit has the tally fit its draft or mend at the mark that the council has just made.
+func (n *bareNetwork) fit(tally *Tally) Draft {
+	n.tell(tally)
+	draft := tally.DraftDue()()
+	tally.PassMark(draft)
+	return draft
+}
+
+// tell lets the tally take all that it has been given up to the present block.
+func (n *bareNetwork) tell(tally *Tally) {
 	tally.Heed(n.c.Marks())
-	addBlocks(tally, blocks...)
-	for shard := range blocks[0] {
+	for shard := range tally.shards {
 		tally.Reached(shard, n.height)
 	}
-	tally.PassMark(tally.DraftDue()())
+}
+
+// draft checks the balances, fits a draft, and stages it.
+func (n *bareNetwork) draft(tally *Tally) {
+	var draft Draft
+	n.step("draft", func() {
+		n.exchange(n.toCouncil(machine.Bulletin{Claim: n.c.NextDraftStep().Vote}))
+		draft = n.fit(tally)
+	})
+	n.step("stage", func() {
+		n.toCouncil(machine.Bulletin{Claim: n.c.NextDraftStep().Vote})
+		job := n.c.Job()
+		job.Stage(draft)
+		n.exchange(n.c.Resume(job))
+	})
+}
+
+// In a rush a block comes every blockTime, a vote takes voteTime to be ordered, and intake leaves rushCores of an authority's eight.
+const (
+	blockTime, voteTime = 30 * time.Millisecond, 75 * time.Millisecond
+	rushCores           = 3
+)
+
+// rush has blocks come at their pace up to the cut, and calls for mends and drafts as an authority does. Its clock goes on by the time that
+// the work takes. What is still running when the cut has been ordered is the overrun. It returns the blocks that the tally lacks then.
+func (n *bareNetwork) rush(tally *Tally, blocks [][]intake.Chunk) [][]intake.Chunk {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(rushCores, runtime.GOMAXPROCS(0))))
+	const balanceCheck = 2 * voteTime
+	var table timetable.Timetable
+	left := time.Duration(len(blocks)) * blockTime
+	table.Note(1, left, time.Second)
+	spend := func(name string, work func()) time.Duration {
+		before := n.took[name]
+		n.step(name, work)
+		took := n.took[name]
+		left -= took
+		n.took[name] += before
+		return took
+	}
+	// await lets some time pass, in which the tally takes the blocks that come.
+	await := func(wait time.Duration) {
+		left -= wait
+		count := max(0, len(blocks)-max(leastLate, int(left/blockTime)))
+		left += min(wait, spend("rush-tally", func() {
+			n.height += uint64(count)
+			n.toCouncil()
+			addBlocks(tally, blocks[:count]...)
+			n.tell(tally)
+		}))
+		blocks = blocks[count:]
+	}
+	for left > 0 {
+		opens, closes := table.Window(n.c.NextDraftStep().Drafts, tally.Unfitted(), 5*time.Minute, balanceCheck)
+		switch {
+		case left <= opens && left > closes:
+			await(voteTime + balanceCheck)
+			began := left
+			spend("rush-drafts", func() { n.draft(tally) })
+			table.Note(1, began, n.took["draft"])
+			await(voteTime)
+		case table.MendDue(tally.Unfitted(), left, balanceCheck):
+			await(voteTime)
+			began, rows := left, tally.Unfitted()
+			n.toCouncil(machine.Bulletin{Claim: n.c.NextDraftStep().Mend})
+			table.NoteMend(began, spend("mends", func() { n.fit(tally) }), rows)
+		default:
+			await(blockTime)
+		}
+	}
+	n.took["overrun"] = max(0, -left-voteTime)
+	return blocks
 }
 
 // steps are those of a cycle, in order.
-var steps = strings.Fields("begin draft stage mends last-mend tally propose record lock decide apply path conclude book snapshot")
+var steps = strings.Fields("begin draft stage rush-tally rush-drafts mends overrun tally propose record lock decide apply path conclude book snapshot")
 
 // BenchmarkCutToFinality gives the work of the three state machines in a market that is 3% short, once three cycles' failures are carried.
-// In the fourth cycle one row in 250 follows the draft, and in the fifth a rush of 15%, of which mends take all but as much. An outage
+// In the fourth cycle one row in 250 follows the draft, and in the fifth a third of the rows, in the last 10 s. An outage
 // disturbs the sixth. The path is from the cut to finality: the
-// steps that are listed ahead of the tally come before it, and those behind the path after. Give it -benchtime 1x, and -v to see each cycle.
+// steps that are listed ahead of the overrun come before it, and those behind the path after. Give it -benchtime 1x, and -v to see each cycle.
 func BenchmarkCutToFinality(b *testing.B) {
-	const members, securities, rushCycle, rushBlocks = 6000, 100_000, 5, 150
+	const members, securities, rushCycle, rushBlocks = 6000, 100_000, 5, 333
 	for _, rows := range []int{3e6, 30e6} {
 		shards := rows / 1e6
 		b.Run(strconv.Itoa(rows/1e6)+"M", func(b *testing.B) {

@@ -21,8 +21,8 @@ type report struct {
 	asked bitmap
 	// shortfalls is the last blame, unless that was too long to keep, and unused has the memory for the next.
 	shortfalls, unused shortfallList
-	moves             list[protocol.Leg]
-	wanted            list[protocol.Account]
+	moves              list[protocol.Leg]
+	wanted             list[protocol.Account]
 }
 
 // describe returns the draft as a fit.

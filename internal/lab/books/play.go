@@ -92,7 +92,7 @@ func (s Stream) draft(tally *netting.Tally, funds netting.Funds, times *timetabl
 			made++
 		} else {
 			tally.Mend(nil, request, mostMembers)
-			times.NoteMend(left, time.Since(began))
+			times.NoteMend(left, time.Since(began), unfitted)
 		}
 		total += time.Since(began)
 		left -= time.Since(began)

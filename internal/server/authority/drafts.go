@@ -145,8 +145,8 @@ func (d *drafter) serve(ctx context.Context, g *gathering) {
 		d.mu.Lock()
 		d.whole = draft.Whole
 		if draft.Mend {
-			d.node.Log.Debug("mended a draft", "cycle", g.cycle, "mark", earlier+1, "before_cutoff", left, "took", took)
-			d.times.NoteMend(left, took)
+			d.node.Log.Debug("mended a draft", "cycle", g.cycle, "mark", earlier+1, "rows", draft.Mended, "before_cutoff", left, "took", took)
+			d.times.NoteMend(left, took, draft.Mended)
 		} else {
 			d.node.Log.Info("fitted a draft", "cycle", g.cycle, "mark", earlier+1, "legs", len(draft.Legs), "before_cutoff", left, "took", took)
 			d.times.Note(earlier, left, took)

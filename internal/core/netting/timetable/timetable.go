@@ -14,6 +14,10 @@ const (
 	slowestRow = 2500 * time.Nanosecond
 	// A mend comes when a part in mendPart of the time has gone since the last mark, and leastMended obligations have come.
 	mendPart, leastMended = 3, 1 << 13
+	// It comes sooner if the obligations that wait would take a part in backlogPart of the time that is left.
+	backlogPart = 6
+	// voteTime is the most that is allowed for ordering a vote. A slow balance check shows a busy ledger, and a mend asks none.
+	voteTime = 100 * time.Millisecond
 	// Each further draft comes when a part in shrinkage of the time is left.
 	shrinkage = 4
 	// remembered is how many cycles' first drafts are gone by.
@@ -26,33 +30,43 @@ type Timetable struct {
 	// left is how long before its cut-off the last draft began, and expected is how long the next repair should take.
 	left, expected time.Duration
 	// marked is how long before its cut-off the last draft or mend began.
-	// mended is how long that took, if it was a mend.
-	marked, mended time.Duration
+	// overhead is how much of that it would have taken with no new obligations, if it was a mend.
+	marked, overhead time.Duration
+	// perRow is the least that any mend of the cycle has taken for each obligation, or zero.
+	perRow time.Duration
 }
 
 // Note takes the timing of a draft that began with so much time left, and came after so many others of its cycle.
 func (t *Timetable) Note(earlier int, left, took time.Duration) {
 	t.left = left
 	t.marked = left
-	t.mended = 0
+	t.overhead = 0
 	t.expected = took
 	if earlier == 0 {
 		t.firsts = append(t.firsts[max(0, len(t.firsts)+1-remembered):], took)
 		t.expected = took / 2
+		t.perRow = 0
 	}
 }
 
-// NoteMend takes the time that was left when a mend began, and how long it took.
-func (t *Timetable) NoteMend(left, took time.Duration) {
+// NoteMend takes the time that was left when a mend began, how long it took, and how many obligations were new to it.
+// What those cannot account for is overhead, as when a mend unties an auction's knots afresh.
+func (t *Timetable) NoteMend(left, took time.Duration, rows int) {
 	t.marked = left
-	t.mended = took
+	t.overhead = max(took/4, took-2*t.perRow*time.Duration(rows))
+	if perRow := took / time.Duration(max(1, rows)); t.perRow == 0 || perRow < t.perRow {
+		t.perRow = perRow
+	}
 }
 
 // MendDue reports whether to call for a mend, with so many obligations since the last mark and so much time left.
 // Mends come ever closer together, so a rush of any size leaves little for the cut-off, and a steady market pays for only a dozen.
-// None is called for that would end after the cut-off if it took as long as the last, since each unties an auction's knots afresh.
+// One that runs past the cut-off does work that the cut would have had to, so it is called for as long as there is time for its overhead.
 func (t *Timetable) MendDue(unfitted int, left, balanceCheck time.Duration) bool {
-	return unfitted >= leastMended && left <= t.marked-t.marked/mendPart && left > balanceCheck/2+t.mended
+	if unfitted < leastMended || left <= min(balanceCheck/2, voteTime)+t.overhead {
+		return false
+	}
+	return left <= t.marked-t.marked/mendPart || t.perRow*time.Duration(unfitted) >= left/backlogPart && left <= t.marked-t.marked/backlogPart
 }
 
 // Window returns how long before the cut-off it becomes time to call for a draft, and how long before it is too late.

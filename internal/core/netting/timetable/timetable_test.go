@@ -58,7 +58,7 @@ func TestMendsLeaveLittleOfARushForTheCutoff(t *testing.T) {
 			unfitted += 1000
 		}
 		if busy -= time.Millisecond; busy < 0 && table.MendDue(unfitted, left, lead) {
-			table.NoteMend(left, time.Duration(unfitted)*perRow)
+			table.NoteMend(left, time.Duration(unfitted)*perRow, unfitted)
 			mends, unfitted, busy = mends+1, 0, time.Duration(unfitted)*perRow
 		}
 	}
@@ -67,9 +67,29 @@ func TestMendsLeaveLittleOfARushForTheCutoff(t *testing.T) {
 	}
 }
 
+// The host needs nine tenths of its time for the rush, and its balance checks are slow.
+func TestASlowHostGoesOnMendingUpToTheCutoff(t *testing.T) {
+	const lead, perRow = 2 * time.Second, 900 * time.Nanosecond
+	var table Timetable
+	table.Note(0, time.Minute, time.Second)
+	mends, unfitted, busy := 0, 0, time.Duration(0)
+	for left := time.Minute; left > 0; left -= time.Millisecond {
+		if unfitted += 70; left < 10*time.Second {
+			unfitted += 930
+		}
+		if busy -= time.Millisecond; busy < 0 && table.MendDue(unfitted, left, lead) {
+			table.NoteMend(left, time.Duration(unfitted)*perRow, unfitted)
+			mends, unfitted, busy = mends+1, 0, time.Duration(unfitted)*perRow
+		}
+	}
+	if wait := busy + time.Duration(unfitted)*perRow; mends > 30 || wait > 600*time.Millisecond {
+		t.Errorf("%d mends leave the cut %v of work", mends, wait)
+	}
+}
+
 func TestNoMendIsCalledForThatWouldEndAfterTheCutoff(t *testing.T) {
 	var table Timetable
-	table.NoteMend(time.Second, 400*time.Millisecond)
+	table.NoteMend(time.Second, 400*time.Millisecond, 1e5)
 	if !table.MendDue(1e5, 600*time.Millisecond, 150*time.Millisecond) || table.MendDue(1e5, 450*time.Millisecond, 150*time.Millisecond) {
 		t.Error("a mend of 400 ms should begin 600 ms before the cut-off, and not 450")
 	}
