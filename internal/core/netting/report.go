@@ -90,7 +90,8 @@ func (d *draft) blameAgain() shortfallList {
 	for w, word := range d.moved {
 		stale[w] |= word
 	}
-	keeps, old, spare := d.keepsBlame(), d.shortfalls, shortfallList{}
+	keeps, old := d.keepsBlame(), d.shortfalls
+	var spare shortfallList
 	if keeps {
 		spare = shortfallList{shortfalls: d.unused.shortfalls, sellers: append(d.unused.sellers, 0)}
 	}
