@@ -49,6 +49,16 @@ func (n *Network) AccountsOf(owner Member) []Member {
 	return nil
 }
 
+// AccountsNamed is AccountsOf by name.
+func (n *Network) AccountsNamed(owner string) (accounts []string) {
+	if m, ok := n.Member(owner); ok {
+		for _, account := range n.AccountsOf(m) {
+			accounts = append(accounts, n.MemberName(account))
+		}
+	}
+	return accounts
+}
+
 // Firms counts the members that have no owner.
 func (n *Network) Firms() int { return len(n.Members) - n.accountCount }
 

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"os/user"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -21,6 +24,8 @@ import (
 	"korvane.example/korvane/internal/server/node"
 	"korvane.example/korvane/internal/tools/gateway"
 	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/internal/tools/iso20022"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // gatewayGCPercent is high because a gateway's live heap is small, and would be collected many times a second.
@@ -88,6 +93,7 @@ func gatewayCommand() *cobra.Command {
 		certificate certificateFlags
 		listen      string
 		tolerance   string
+		accountKeys string
 	)
 	c := caller{options: []client.Option{client.ProofsOnDemand()}}
 	cmd := &cobra.Command{
@@ -105,6 +111,7 @@ host may share a folder, and then act as one. docs/members/GATEWAY.md has the re
 	folder.flag(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7090", "`host:port` to serve on")
 	cmd.Flags().StringVar(&tolerance, "iso-tolerance", "0", "how much more a buyer's sese.023 may pay if it names no tolerance: an `amount` such as 2.00, or t2s")
+	cmd.Flags().StringVar(&accountKeys, "account-keys", "", "`folder` with the key of each client account, as NAME.key (default that of --key)")
 	certificate.define(cmd)
 	awaitFounding(cmd, &c.genesis)
 	cmd.AddCommand(gatewayCallerCommand(), gatewaySumsCommand(), gatewayPartyCommand(), gatewayLogCommand(), gatewayUnlockCommand())
@@ -125,6 +132,9 @@ host may share a folder, and then act as one. docs/members/GATEWAY.md has the re
 			if err := g.SetDefaultTolerance(tolerance); err != nil {
 				return usageErrorf("--iso-tolerance: %w", err)
 			}
+			g.SetAccountKeys(func(account string) (edsig.Signer, error) {
+				return config.ReadKey(filepath.Join(cmp.Or(accountKeys, filepath.Dir(c.key)), url.PathEscape(account)+".key"))
+			})
 			return g.Serve(ctx, listen, pair, func(url string) {
 				if err := tell(cmd.OutOrStdout(), c.json, map[string]string{"url": url}, "The gateway is at "+url+"\n"); err != nil {
 					log.Warn("the address could not be printed", "url", url, "error", err)
@@ -232,16 +242,26 @@ currency's decimal places, or as unlimited.`,
 
 func gatewayPartyCommand() *cobra.Command {
 	var folder gatewayFolder
+	var safekeeping []string
 	cmd := &cobra.Command{
 		Use:   "party MEMBER [ID...]",
 		Short: "Say which BICs, LEIs and accounts stand for a member",
 		Long: `Party lists all the ids by which your ISO 20022 messages name a member, in place of those
 that it had. The gateway's messages use the first BIC. Write an id that a third party has
-issued as ISSUER/ID. The clearing service itself is KORVANE.`,
-		Example: "  korvane gateway party M0002 BOBBFRP0 70020000",
-		Args:    cobra.MinimumNArgs(1),
+issued as ISSUER/ID. The clearing service itself is KORVANE.
+
+A member's assets are one pool, so give each client account its own ids. If your firm or
+one of its accounts has several ids that could be account numbers, a message may name as
+its safekeeping account only those that you give as --safekeeping.`,
+		Example: `  korvane gateway party M0002 BOBBFRP0 70020000
+  korvane gateway party M0001-C1 --safekeeping CLIENT-1`,
+		Args: cobra.MinimumNArgs(1),
 	}
+	cmd.Flags().StringArrayVar(&safekeeping, "safekeeping", nil, "the `id` of a safekeeping account that settles with this member's assets")
 	return folder.bind(cmd, store.Open, func(ctx context.Context, s *store.Store, args []string) error {
+		for _, id := range safekeeping {
+			args = append(args, iso20022.Safekeeping(id))
+		}
 		if err := gateway.SetParty(ctx, s, hostUser(), args[0], args[1:]); err != nil {
 			return err
 		}

@@ -34,8 +34,9 @@ func (g *Gateway) decideAndCarryOut(ctx context.Context, reference string, appro
 	if e.Outcome == saved {
 		g.learnOfRecoveries(ctx)
 	}
-	o := g.orderOf(e)
-	g.sendEarlier(ctx, []*order{o})
+	a, _ := g.named(ctx, accountOf(e)) // If the gateway lacks it, the order has that fault.
+	o := a.orderOf(e)
+	a.sendEarlier(ctx, []*order{o})
 	o.result.Reference = reference
 	return o.result, nil
 }

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -42,7 +44,7 @@ func (g *Gateway) barPage(ctx context.Context, epoch uint32) error {
 	var from, to uint64
 	doubted, err := store.View(ctx, g.store, func(tx *store.Tx) (doubted []*order) {
 		n := g.names(tx)
-		subject, to = progress(tx, "barred", epoch)
+		subject, to = progress(tx, g.scoped("barred"), epoch)
 		from = to - min(to-1, barPageSize)
 		for number := to - 1; number >= from; number-- {
 			if e := tx.Numbered(number); e != nil && n.mayLackBar(e) {
@@ -60,6 +62,9 @@ func (g *Gateway) barPage(ctx context.Context, epoch uint32) error {
 	if from == to {
 		g.bars.done.Store(max(epoch, g.bars.done.Load()))
 		return nil
+	}
+	if slices.ContainsFunc(doubted, lacksItsAccount) {
+		return errors.New("it lacks the account's key")
 	}
 	g.refresh(ctx, doubted)
 	lost, err := g.missing(ctx, those(distinct(doubted), func(o *order) bool { return o.fault == nil }))
@@ -80,7 +85,7 @@ const barPageSize = 20 * pageSize
 
 // mayLackBar reports whether an entry is a cancellation, or a row that one has ended, and the network is not known to have that.
 func (n *names) mayLackBar(e *store.Entry) bool {
-	if in, err := instructionOf(e); err != nil || in.GetCancel() == nil && !ended(e) && e.Outcome != store.Stopped {
+	if in, err := instructionOf(e); err != nil || in.Account != n.g.accountName() || in.GetCancel() == nil && !ended(e) && e.Outcome != store.Stopped {
 		return false
 	}
 	o := n.order(e)

@@ -8,6 +8,7 @@
 //   - A reference names one instruction for good, and every try of it signs the same thing, or one that can undo nothing later.
 //   - Only the network's verified answer makes an outcome "saved", "declined" or "cancelled". A recovery puts "saved" in doubt again.
 //   - An instruction has its place in the firm's order before the network is asked about it. The last word on a trade or a mandate wins.
+//   - An instruction is signed only with the key of the account that it names, and counts against the firm's one pair of daily sums.
 //   - However a side or a trade is named, [Gateway.look] finds the same one. A trade belongs to one reference.
 //
 // To add a kind of instruction, add it to the schema's Instruction and to [Gateway.plan]. To add a read, give the schema
@@ -39,13 +40,22 @@ const (
 	reconcileInterval = time.Minute
 )
 
-// A Gateway carries out the calls of one member or venue.
+// A Gateway carries out the calls of one member or venue, or those for one of the member's client accounts.
 type Gateway struct {
-	client  *client.Client
+	*common
 	firm    *client.Handle
 	network network
-	store   *store.Store
-	sealer  *sealer
+	// account is nil unless firm is the handle of a client account.
+	account *accountKey
+	bars    barSweep
+}
+
+// common is what a firm's gateway shares with those of its accounts.
+type common struct {
+	client   *client.Client
+	accounts accounts
+	store    *store.Store
+	sealer   *sealer
 	// timeout is how long a call waits for the network.
 	timeout time.Duration
 	log     *slog.Logger
@@ -62,7 +72,6 @@ type Gateway struct {
 	callers  callers
 	underWay *semaphore.Weighted
 	attended attended
-	bars     barSweep
 	// heard says that the council answered the last probe, and silent that it did not. Before the first, neither does.
 	heard, silent atomic.Bool
 	// reachable says that both ledgers answered it too, that the firm's key is good, and that the folder is sealed and can be written.
@@ -110,11 +119,13 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 		return nil, err
 	}
 	recovered := func(group protocol.Group) uint32 { return c.Network().Roster().Recovered(group) }
-	return &Gateway{
-		client: c, firm: firm, network: firm, store: s, timeout: timeout, log: log, now: time.Now, recovered: recovered,
+	g := &Gateway{firm: firm, network: firm, bars: barSweep{turn: semaphore.NewWeighted(1)}}
+	g.common = &common{
+		client: c, accounts: accounts{house: g}, store: s, timeout: timeout, log: log, now: time.Now, recovered: recovered,
 		evidenceLosses: uint32(losses), inherited: inherited, callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
-		sealer: newSealer(s, firm, timeout, log), attended: attended{calls: map[string]int{}}, bars: barSweep{turn: semaphore.NewWeighted(1)},
-	}, nil
+		sealer: newSealer(s, firm, timeout, log), attended: attended{calls: map[string]int{}},
+	}
+	return g, nil
 }
 
 // checkVersion leaves a folder to the earlier gateway while its network keeps no seals. One that has been sealed needs no network to start.
@@ -145,7 +156,7 @@ func (g *Gateway) byItself(ctx context.Context) context.Context {
 	return g.withPoints(context.WithValue(ctx, callerKey{}, unasked))
 }
 
-// watch probes the network until ctx ends. Meanwhile it looks there for what was sent and whose answer was lost, and has it bar what is stopped.
+// watch probes the network until ctx ends.
 func (g *Gateway) watch(ctx context.Context) {
 	var probing sync.WaitGroup
 	defer probing.Wait()
@@ -154,6 +165,13 @@ func (g *Gateway) watch(ctx context.Context) {
 			g.probe(ctx)
 		}
 	})
+	g.watchAccounts(ctx)
+}
+
+// keepUp goes on until ctx ends. It looks in the network for what one account has sent and whose answer was lost, and has it bar what is stopped.
+func (g *Gateway) keepUp(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
 	probing.Go(func() {
 		for idle.For(ctx, probeInterval) == nil {
 			if g.heard.Load() {
@@ -201,7 +219,7 @@ func (g *Gateway) reconcile(ctx context.Context, after uint64) (next uint64) {
 	orders, err := store.View(ctx, g.store, func(tx *store.Tx) (orders []*order) {
 		page, more := tx.Open(store.Unknown, after, pageSize)
 		for _, e := range page {
-			if time.Since(e.At) >= g.timeout {
+			if time.Since(e.At) >= g.timeout && accountOf(e) == g.accountName() {
 				orders = append(orders, g.orderOf(e))
 			}
 			if more {

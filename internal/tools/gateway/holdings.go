@@ -63,7 +63,7 @@ func (g *Gateway) planReservation(f *form, reference string, action protocol.Act
 		field = "member"
 	}
 	*signer = cmp.Or(*signer, g.firm.Name())
-	f.require(*signer == g.firm.Name(), field, "must be this firm")
+	f.require(*signer == g.firm.Name(), field, "must be this firm, or the account that is named")
 	f.check(f.CheckRequestTerms(&q))
 	whose := g.readRequest(q)
 	if !action.Reserves() {

@@ -44,7 +44,12 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 		}
 		defer g.underWay.Release(count)
 	}
+	return g.instructByAccount(ctx, instructions, sources)
+}
 
+// instructOwn is instruct for the part of a call that is of this gateway's account.
+func (g *Gateway) instructOwn(ctx context.Context, instructions []*gw.Instruction, sources []string) ([]*order, error) {
+	count := len(instructions)
 	var orders []*order
 	inPlace, first := make([]*order, count), make(map[string]*order, count)
 	for i, in := range instructions {
@@ -56,7 +61,7 @@ func (g *Gateway) instruct(ctx context.Context, instructions []*gw.Instruction, 
 		if sources != nil {
 			o.source = sources[i]
 		}
-		o.plan, o.fault = g.plan(in)
+		o.plan, o.fault = g.planOwn(in)
 		first[in.Reference] = o
 		inPlace[i] = o
 		orders = append(orders, o)
@@ -146,7 +151,7 @@ func (g *Gateway) refresh(ctx context.Context, orders []*order) {
 	for _, o := range doubted {
 		o.fault = err
 		if err == nil {
-			o.plan, o.fault = g.plan(o.Instruction)
+			o.plan, o.fault = g.planOwn(o.Instruction)
 		}
 	}
 }
@@ -252,6 +257,9 @@ func (n *names) admit(o *order, day *allowance) {
 	case o.fault == nil && o.row != nil:
 		o.fault = n.checkRepeated(o)
 	}
+	if o.fault == nil {
+		o.fault = n.checkAccount(o)
+	}
 	if earlier := n.Refusal(e.Body); earlier != nil {
 		r := resultOf(&store.Entry{Result: earlier})
 		o.fault = refuse(protocol.Reason(r.Reason), "%s The same was refused before, so it needs a new reference.", r.Advice)
@@ -259,7 +267,7 @@ func (n *names) admit(o *order, day *allowance) {
 	// One that is in doubt keeps its place in the order, unless it cannot be counted against the daily sums.
 	if r, certain := errors.AsType[*refusal](o.fault); certain || o.fault != nil && o.worth.Face == protocol.NoLimit {
 		o.turnAway(n.Tx, o.fault)
-		if certain && (r.reason.Dated() || r.reason == tradeRepeated) {
+		if certain && (r.reason.Dated() || r.reason == tradeRepeated || r.reason == unknownAccount || r.reason == wrongAccount) {
 			n.Refuse(e.Body, encode(o.result)) // The cause can pass, and by then the firm may have booked it anew.
 		}
 		return

@@ -216,6 +216,10 @@ func (g *Gateway) advise(ctx context.Context, w *xmlReply, r *http.Request) (int
 	if f.err != nil {
 		return 0, f.err
 	}
+	g, err = g.holder(ctx, "", t.own)
+	if err != nil {
+		return 0, err
+	}
 	found, record, err := g.find(ctx, t)
 	if err != nil {
 		return 0, err

@@ -101,7 +101,7 @@ type standing struct {
 	successor *order
 }
 
-func triesFor(venue string) string { return "mandates " + venue }
+func (g *Gateway) triesFor(venue string) string { return g.scoped("mandates " + venue) }
 
 // termsOf returns an entry's mandate. One that an earlier release has taken has no allowance, since nobody has agreed to any.
 func (g *Gateway) termsOf(e *store.Entry, m protocol.Mandate) *protocol.Mandate {
@@ -126,7 +126,7 @@ func (g *Gateway) signMandate(ctx context.Context, e *store.Entry, terms protoco
 func (n *names) standing(e *store.Entry, venue string, last client.MandateStatus) (s standing) {
 	numbers, tried := map[uint64][]uint64{}, map[uint64]bool{}
 	given := last.Number - last.Skipped
-	for _, t := range slices.Backward(n.Tries(triesFor(venue))) {
+	for _, t := range slices.Backward(n.Tries(n.g.triesFor(venue))) {
 		numbers[t.Entry] = append(numbers[t.Entry], t.Version)
 		tried[t.Version] = true
 		if last.Revoke && t.Entry == 0 && t.Version == given && bytes.Equal(t.Row, wire.AppendBool(nil, true)) {
@@ -223,7 +223,7 @@ func (n *names) nextStep(entry uint64, m protocol.Mandate, last client.MandateSt
 		return mandateStep{result: resultOf(e)}
 	}
 	n.RaiseBasis(e, last.Number+1)
-	n.AddTry(triesFor(m.Venue), store.Try{Entry: entry, Version: last.Number + 1})
+	n.AddTry(n.g.triesFor(m.Venue), store.Try{Entry: entry, Version: last.Number + 1})
 	return mandateStep{number: last.Number + 1}
 }
 
@@ -267,7 +267,7 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 func (g *Gateway) skipNumber(ctx context.Context, venue string, last client.MandateStatus) error {
 	void := protocol.Mandate{Member: g.firm.Name(), Venue: venue, Number: last.Number + 1, Skip: last.Live, Revoke: !last.Live}
 	_, err := commit(ctx, g, func(tx *store.Tx) bool {
-		tx.AddTry(triesFor(venue), store.Try{Version: void.Number, Row: wire.AppendBool(nil, void.Revoke)})
+		tx.AddTry(g.triesFor(venue), store.Try{Version: void.Number, Row: wire.AppendBool(nil, void.Revoke)})
 		return true
 	})
 	if err != nil {

@@ -178,7 +178,7 @@ func (f *finding) firstVersion() uint64 {
 
 // triesOn returns the tries on a trade. For a repeat it adds those that it would have made, since 0856bba noted none.
 func (m *marking) triesOn(tx *store.Tx, t *tradeChanges, orders []*order) []store.Try {
-	tries := tx.Tries(t.subject())
+	tries := tx.Tries(m.scoped(t.subject()))
 	tried := map[uint64]bool{}
 	for _, try := range tries {
 		tried[try.Entry] = true
@@ -317,7 +317,7 @@ func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled [
 			try.Entry = orders[i].entry.Number
 			n.RaiseBasis(&orders[i].entry, now.Version)
 		}
-		n.AddTry(t.subject(), try)
+		n.AddTry(n.g.scoped(t.subject()), try)
 	}
 }
 

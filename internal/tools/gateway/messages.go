@@ -171,7 +171,9 @@ func (g *Gateway) carryOutMessages(ctx context.Context, messages []*message, tol
 	answers.SetLimit(answersAtOnce)
 	for _, m := range messages {
 		answers.Go(func() error {
-			m.status, m.err = g.answerMessage(ctx, m, addressed(s, &m.read))
+			a, own := g.as(m.instruction.GetAccount()), addressed(s, &m.read)
+			own.Source = a.firm
+			m.status, m.err = a.answerMessage(ctx, m, own)
 			return nil
 		})
 	}
@@ -233,7 +235,7 @@ func (g *Gateway) recall(tx *store.Tx, m *message) {
 }
 
 func (g *Gateway) instructionIn(net *protocol.Network, m *message, tolerance string) *gw.Instruction {
-	in := &gw.Instruction{Reference: m.read.Reference()}
+	in := &gw.Instruction{Reference: m.read.Reference(), Account: m.read.Account}
 	switch change, target := m.read.Change, (&gw.Target{Reference: m.read.Change.Target}); {
 	case change.Kind == iso20022.CancellationRequest:
 		in.Kind = &gw.Instruction_Cancel{Cancel: target}

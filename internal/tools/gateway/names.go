@@ -31,7 +31,7 @@ func (g *Gateway) target(f *form, m *gw.Target) target {
 	if g.isVenue() {
 		side.Venue = cmp.Or(side.Venue, g.firm.Name())
 	}
-	f.require(side.From != 0 || side.Venue == g.firm.Name(), "buyer, seller or venue", "must be this firm")
+	f.require(side.From != 0 || side.Venue == g.firm.Name(), "buyer, seller or venue", "must be this firm, or the account that is named")
 	if side.Reference == "" {
 		f.check(f.CheckIdentity(&side.Identity))
 	} else {
@@ -59,7 +59,7 @@ func (g *Gateway) orderOf(e *store.Entry) *order {
 	o := &order{entry: *e}
 	o.Instruction, o.fault = instructionOf(e)
 	if o.fault == nil {
-		o.plan, o.fault = g.plan(o.Instruction)
+		o.plan, o.fault = g.planOwn(o.Instruction)
 	}
 	return o
 }
@@ -111,7 +111,7 @@ func (n *names) meant(t target, number uint64) (meant []*order) {
 		return meant
 	}
 	e := n.Entry(t.reference())
-	if e == nil {
+	if e == nil || !n.g.has(n.order(e)) {
 		return nil
 	}
 	m := n.order(e)
@@ -161,7 +161,7 @@ func (g *Gateway) noteSidesOfPairs(ctx context.Context, orders []*order) error {
 		for i, f := range found {
 			side := f.id
 			side.TradeID = ""
-			if e := n.Entry(f.trade.OwnReference); e != nil && n.order(e).row != nil && n.order(e).row.Identity == side {
+			if e := n.Entry(f.trade.OwnReference); e != nil && g.has(n.order(e)) && n.order(e).row != nil && n.order(e).row.Identity == side {
 				n.AddTry(pairOf(e.Reference), store.Try{Entry: orders[i].entry.Number})
 			}
 		}

@@ -80,10 +80,10 @@ func fail(orders []*order, err error) {
 	}
 }
 
-// neverGood reports whether an instruction that was taken in doubt has turned out to be bad. No name that was known becomes unknown.
+// neverGood reports whether an instruction that was taken in doubt has turned out to be bad. No name that was known becomes unknown, but for an account.
 func (o *order) neverGood() bool {
 	r, certain := errors.AsType[*refusal](o.fault)
-	return certain && (r.reason.Dated() || resultOf(&o.entry).Reason == string(notChecked))
+	return certain && !lacksItsAccount(o) && (r.reason.Dated() || resultOf(&o.entry).Reason == string(notChecked))
 }
 
 // unreadable is for a fault in an instruction that was good once. It may have been sent, so this is no refusal.

@@ -65,12 +65,14 @@ func repeats(owner *order) error {
 	return refuse(tradeRepeated, "The instruction %q has the same date, parties and trade id.", owner.entry.Reference)
 }
 
-func claimsOn(id protocol.Identity) string { return string(id.Append([]byte("claim "))) }
+func (g *Gateway) claimsOn(id protocol.Identity) string {
+	return g.scoped(string(id.Append([]byte("claim "))))
+}
 
 // claim notes that a whole trade is about to be signed, and that no trade was saved under its identity a moment ago.
 // Nothing has then been confirmed under an earlier reference, so this one may take over.
 func (n *names) claim(o *order) {
-	subject := claimsOn(o.row.Identity)
+	subject := n.g.claimsOn(o.row.Identity)
 	if tries := n.Tries(subject); tries == nil || tries[len(tries)-1].Entry != o.entry.Number {
 		n.AddTry(subject, store.Try{Entry: o.entry.Number, Version: uint64(len(tries) + 1)})
 	}
@@ -98,7 +100,7 @@ func (n *names) claimants(id protocol.Identity) []*order {
 		return makers
 	}
 	claims := map[uint64]uint64{}
-	for _, t := range n.Tries(claimsOn(id)) {
+	for _, t := range n.Tries(n.g.claimsOn(id)) {
 		claims[t.Entry] = t.Version
 	}
 	standing := func(m *order) int {

@@ -22,8 +22,10 @@ func (g *Gateway) ListOpen(ctx context.Context, request *gw.ListOpenRequest) (*g
 	var more, unswept bool
 	entries, err := store.View(ctx, g.store, func(tx *store.Tx) (page []*store.Entry) {
 		page, more = list(tx, request.Outcome, request.After, pageSize)
-		_, below := g.sweptDownTo(tx)
-		unswept = below > 1
+		unswept = slices.ContainsFunc(g.served(), func(a *Gateway) bool {
+			_, below := a.sweptDownTo(tx)
+			return below > 1
+		})
 		return page
 	})
 	response := &gw.ListOpenResponse{Incomplete: unswept && cmp.Or(request.Outcome, store.Unknown) == store.Unknown}
@@ -90,10 +92,14 @@ func (g *Gateway) ListTurnedAway(ctx context.Context, request *gw.ListTurnedAway
 // GetInfo implements the API.
 func (g *Gateway) GetInfo(ctx context.Context, _ *gw.GetInfoRequest) (*gw.GetInfoResponse, error) {
 	net, caller := g.client.Network(), callerOf(ctx)
+	var accounts []string
+	for _, a := range g.served()[1:] {
+		accounts = append(accounts, a.accountName())
+	}
 	return store.View(ctx, g.store, func(tx *store.Tx) *gw.GetInfoResponse {
 		limit, used := tx.DailySums(), tx.Used(g.now())
 		return &gw.GetInfoResponse{
-			Firm: g.firm.Name(), Venue: g.isVenue(), Currency: net.Currency.Code, Caller: caller.Name, Rights: caller.Rights, Locked: tx.Lock() != nil,
+			Firm: g.firm.Name(), Venue: g.isVenue(), Currency: net.Currency.Code, Caller: caller.Name, Rights: caller.Rights, Locked: tx.Lock() != nil, Accounts: accounts,
 			DailyCash: Money(net, limit.Cash), DailyFace: Money(net, limit.Face),
 			CashToday: amountText(net, protocol.CashName, used.Cash), FaceToday: amountText(net, protocol.CashName, used.Face),
 		}

@@ -94,14 +94,14 @@ func (g *Gateway) retry(ctx context.Context) {
 
 // dueRetries returns nothing while the folder cannot be sealed.
 func (g *Gateway) dueRetries(ctx context.Context) []*order {
-	if listed, _ := store.View(ctx, g.store, (*store.Tx).HasRetries); !listed || g.sealer.awaitLatest(ctx) != nil {
+	if listed, _ := store.View(ctx, g.store, (*store.Tx).HasRetries); !listed || g.lacksAccount() != nil || g.sealer.awaitLatest(ctx) != nil {
 		return nil
 	}
 	g.store.Later(ctx, (*store.Tx).PruneRetries)
 	entries, _ := store.View(ctx, g.store, (*store.Tx).Retries) // The next turn reads again.
 	var orders []*order
 	for i := range entries {
-		if e := &entries[i]; g.now().Sub(e.At).Abs() >= retryAfter && !g.attended.has(e.Reference) {
+		if e := &entries[i]; g.now().Sub(e.At).Abs() >= retryAfter && !g.attended.has(e.Reference) && accountOf(e) == g.accountName() {
 			orders = append(orders, g.orderOf(e))
 		}
 	}

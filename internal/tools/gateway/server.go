@@ -110,7 +110,7 @@ var errorWriter = connecthttp.NewErrorWriter()
 
 func (g *Gateway) routes(sessions *site.Sessions) http.Handler {
 	services := connect.NewServer(g.intercept)
-	gatewayv1connect.RegisterGatewayServiceHandler(services, g)
+	gatewayv1connect.RegisterGatewayServiceHandler(services, byAccount{Gateway: g})
 	procedures := http.NewServeMux()
 	connecthttp.Mount(procedures, services, connecthttp.WithReadMaxBytes(maxRequest), connecthttp.WithCompressMinBytes(1<<20),
 		connecthttp.WithCompressors(newInflater()), connecthttp.WithCodecs(codecs()...))

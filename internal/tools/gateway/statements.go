@@ -142,9 +142,13 @@ func (g *Gateway) askedFor(ctx context.Context, file string, r *http.Request) (*
 	if !r.ProtoAtLeast(1, 1) {
 		return nil, refuse(badField, "A download needs HTTP/1.1 or later, also from a proxy, since HTTP/1.0 cannot tell that it was broken off.")
 	}
-	query, err := parameters(r, "day", "cycle", "exceptions", "from")
+	query, err := parameters(r, "day", "cycle", "exceptions", "from", "account")
 	from, badCursor := cursorIn[client.Cursor]("from", query.Get("from"))
 	if err := cmp.Or(err, badCursor); err != nil {
+		return nil, err
+	}
+	g, err = g.named(ctx, query.Get("account"))
+	if err != nil {
 		return nil, err
 	}
 	f := g.form()

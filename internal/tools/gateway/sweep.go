@@ -16,7 +16,7 @@ import (
 
 // sweptDownTo returns the subject of the last recovery's tries, and the number below which entries are yet to be checked. That is 1 if none is.
 func (g *Gateway) sweptDownTo(tx *store.Tx) (subject string, number uint64) {
-	return progress(tx, "swept", g.lastRecovery(&plan{atLedger: true}))
+	return progress(tx, g.scoped("swept"), g.lastRecovery(&plan{atLedger: true}))
 }
 
 // progress is the same for any pass over the entries after the recovery with an epoch.
@@ -52,7 +52,7 @@ func (g *Gateway) sweep(ctx context.Context) bool {
 		from = to - min(to-1, pageSize)
 		for number := from; number < to; number++ {
 			e := tx.Numbered(number)
-			if e == nil {
+			if e == nil || accountOf(e) != g.accountName() {
 				continue
 			}
 			switch o := n.order(e); {
@@ -132,7 +132,7 @@ func (g *Gateway) missing(ctx context.Context, orders []*order) (lost []*order, 
 func (g *Gateway) readNumber(venue string) sender {
 	return func(ctx context.Context, e *store.Entry) *gw.Result {
 		last, err := g.lastMandate(ctx, venue)
-		tries, unread := store.View(ctx, g.store, func(tx *store.Tx) []store.Try { return tx.Tries(triesFor(venue)) })
+		tries, unread := store.View(ctx, g.store, func(tx *store.Tx) []store.Try { return tx.Tries(g.triesFor(venue)) })
 		beyond := func(t store.Try) bool { return t.Entry == e.Number && t.Version > last.Number }
 		if err := cmp.Or(err, unread); err != nil {
 			return ofError(err)

@@ -15,7 +15,7 @@ func (g *Gateway) planSide(f *form, reference string, t *gw.Trade) plan {
 	if t.Tolerance != "" {
 		o.Side.Tolerance = f.money("tolerance", t.Tolerance)
 	}
-	f.require(o.Side.From != 0, "buyer or seller", "must be this firm")
+	f.require(o.Side.From != 0, "buyer or seller", "must be this firm, or the account that is named")
 	f.require(t.Venue == "" && len(t.CounterpartySignature) == 0, "A side", "has no venue and no counterpartySignature")
 	f.check(f.CheckOneSided(&o))
 	return f.planRow(&o, t.Hold)
@@ -31,7 +31,7 @@ func (g *Gateway) planTrade(f *form, reference string, t *gw.Trade) plan {
 		f.check(f.CheckBundled(&protocol.Bundle{Venue: o.Venue}, &o))
 	} else {
 		own := o.PartyOf(g.firm.Name())
-		f.require(own != 0, "buyer or seller", "must be this firm")
+		f.require(own != 0, "buyer or seller", "must be this firm, or the account that is named")
 		if reason := f.CheckObligations([]protocol.Obligation{o})[0]; reason != protocol.MissingSignature {
 			f.check(reason)
 		}

@@ -16,7 +16,7 @@ import (
 
 const namespace = "urn:iso:std:iso:20022:tech:xsd:"
 
-// A Reader reads the instructions of one member.
+// A Reader reads the instructions of one member, and of its client accounts.
 type Reader struct {
 	Network   *protocol.Network
 	Member    string
@@ -30,6 +30,8 @@ type Instruction struct {
 	// Side is not yet signed. Its reference is the TxId, and its trade id the CmonId, if there is one.
 	// It has no tolerance, since the standard has no place for one. It may be on hold.
 	Side protocol.Obligation
+	// Account is the member or its client account, if the message names either's safekeeping or cash account.
+	Account string
 	// Change is set instead for a sese.020 or a sese.030.
 	Change Change
 	// Fingerprint is the same for all the ways of writing one document: with other white space, prefixes, comments or encoding, or with
@@ -193,8 +195,8 @@ func (r *reading) instruction(root *node) {
 	}
 	r.conditions(r.require(root, "SttlmParams", "SETR"))
 	o.Side.From = protocol.SellerParty
-	o.Seller = r.Member
 	o.Buyer = r.counterparty(root, receives)
+	o.Seller = r.own()
 	if receives {
 		o.Side.From = protocol.BuyerParty
 		o.Buyer, o.Seller = o.Seller, o.Buyer

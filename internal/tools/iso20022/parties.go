@@ -70,31 +70,38 @@ var identifiers = []string{
 var freeForms = []string{"PrtryId", "SfkpgAcct", "CshAcct", "Othr"}
 
 // owner returns whom an element names, or nothing if it names nobody. All its ids must be known, and must agree.
-func (r *reading) owner(party *node, code string) (name string) {
+func (r *reading) owner(ids *node, code string) (named party) {
 	for _, path := range identifiers {
-		element := party.find(path)
+		element := ids.find(path)
 		if element == nil {
 			continue
 		}
 		id := r.qualified(element)
 		_, isMember := r.Network.Member(id)
-		switch owner := r.lookUp(id); {
-		case isMember && owner != id && slices.Contains(freeForms, element.parent.Name.Local):
+		kind := element.parent.Name.Local
+		p := party{name: r.lookUpAt(element, id), exact: kind == "SfkpgAcct" || kind == "CshAcct"}
+		switch owner := p.name; {
+		case isMember && owner != id && slices.Contains(freeForms, kind):
 			r.refuse(element, code, "%.40q is a member's name, but the directory gives it to %q", id, owner)
 		case owner == "":
 			r.refuse(element, code, "%.40q is neither a member's name nor in the directory", id)
-		case name != "" && owner != name:
-			r.refuse(element, code, "%.40q belongs to %q, and not to %q", id, owner, name)
+		case named.name != "" && !r.fits(named, owner) && !r.fits(p, named.name):
+			r.refuse(element, code, "%.40q belongs to %q, and not to %q", id, owner, named.name)
 		default:
-			name = owner
+			if p.exact || !r.fits(p, named.name) {
+				named = p
+			}
+			if kind == "SfkpgAcct" {
+				r.checkSafekeeping(element, id, owner)
+			}
 			if strings.Contains(element.Name.Local, "BIC") && bic.MatchString(id) && r.BICs[owner] == "" {
 				r.BICs[owner] = id
 			}
 		}
 	}
-	r.note(party, "Id/PrtryId/SchmeNm", "Id/NmAndAdr", "SfkpgAcct/Nm", "SfkpgPlcFrmt/TpAndId/SfkpgPlcTp", "PrcgId", "PrcgDt",
+	r.note(ids, "Id/PrtryId/SchmeNm", "Id/NmAndAdr", "SfkpgAcct/Nm", "SfkpgPlcFrmt/TpAndId/SfkpgPlcTp", "PrcgId", "PrcgDt",
 		"AddtlInf/PtyCtctDtls", "FIId/FinInstnId/Nm", "OrgId/Nm")
-	return name
+	return named
 }
 
 // qualified returns an element's id. One that a third party has issued is known only as ISSUER/ID, since its numbers are not the directory's.
@@ -126,22 +133,22 @@ func (r *reading) lookUp(id string) string {
 }
 
 // expect refuses a party that is there, and is not the one wanted.
-func (r *reading) expect(party *node, wanted, code string) {
-	if party != nil && r.owner(party, code) != wanted {
-		r.refuse(party, code, "it must be %q, by a BIC, an LEI or its name", wanted)
+func (r *reading) expect(ids *node, wanted, code string) {
+	if ids != nil && !r.fits(r.owner(ids, code), wanted) {
+		r.refuse(ids, code, "it must be %q, by a BIC, an LEI or its name", wanted)
 	}
 }
 
 // chain returns the member in a chain of settlement parties, which is its first. The later ones are that member's clients.
-func (r *reading) chain(parties *node) string {
+func (r *reading) chain(parties *node) party {
 	r.expect(parties.find("Dpstry"), Service, "DEPT")
 	r.note(parties, "Pty2", "Pty3", "Pty4", "Pty5")
 	first := parties.find("Pty1")
-	name := r.owner(first, "ICAG")
-	if _, isMember := r.Network.Member(name); first != nil && !isMember {
+	p := r.owner(first, "ICAG")
+	if _, isMember := r.Network.Member(p.name); first != nil && !isMember {
 		r.refuse(first, "ICAG", "it must be a member, by a BIC, an LEI or its name")
 	}
-	return name
+	return p
 }
 
 // counterparty checks every party and account that an instruction names, and returns the other member.
@@ -150,19 +157,24 @@ func (r *reading) counterparty(root *node, receives bool) string {
 	if receives {
 		own, other = other, own
 	}
-	if name := r.chain(root.find(own)); name != "" && name != r.Member {
-		r.refuse(root.find(own+"/Pty1"), "ICAG", "it is %q, but this instruction would be signed by %q", name, r.Member)
+	agent := r.chain(root.find(own))
+	if r.isOwn(agent.name) && (agent.exact || agent.name != r.Member) {
+		r.Account = agent.name
+	} else if agent.name != "" && !r.fits(agent, r.Member) {
+		r.refuse(root.find(own+"/Pty1"), "ICAG", "it is %q, but this instruction would be signed by %q", agent.name, r.Member)
 	}
 	first := r.require(root, other+"/Pty1", "ICAG")
-	name := r.chain(root.find(other))
-	if name == r.Member {
-		r.refuse(first, "ICAG", "a member cannot trade with itself")
-	}
+	name := r.chain(root.find(other)).name
 
 	accounts := root.find("QtyAndAcctDtls")
 	r.ownAccount(accounts)
+	if name == r.own() {
+		r.refuse(first, "ICAG", "a member cannot trade with itself")
+	}
+	r.checkClient(root.find(own+"/Pty2"), r.own())
+	r.checkClient(root.find(other+"/Pty2"), name)
 	r.expect(accounts.find("SfkpgPlc"), Service, "INPS")
-	payer, payee := name, r.Member
+	payer, payee := name, r.own()
 	if receives {
 		payer, payee = payee, payer
 	}
@@ -171,12 +183,16 @@ func (r *reading) counterparty(root *node, receives bool) string {
 	return name
 }
 
-// ownAccount checks the account and its owner that an element names.
+// ownAccount reads the account and its owner that an element names.
 func (r *reading) ownAccount(accounts *node) {
-	if owner := r.owner(accounts, "SAFE"); owner != "" && owner != r.Member {
-		r.refuse(accounts, "SAFE", "the account belongs to %q, and not to %q", owner, r.Member)
+	switch owner := r.owner(accounts, "SAFE").name; {
+	case owner == "":
+	case r.isOwn(owner) && (r.Account == "" || r.Account == owner):
+		r.Account = owner
+	default:
+		r.refuse(accounts, "SAFE", "the account belongs to %q, and not to %q", owner, r.own())
 	}
-	r.expect(accounts.find("AcctOwnr"), r.Member, "SAFE")
+	r.expect(accounts.find("AcctOwnr"), r.own(), "SAFE")
 }
 
 // header reads a head.001.

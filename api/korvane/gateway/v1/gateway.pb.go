@@ -41,7 +41,10 @@ type Instruction struct {
 	//	*Instruction_Guarantee
 	//	*Instruction_Draw
 	//	*Instruction_ReleaseReservation
-	Kind          isInstruction_Kind `protobuf_oneof:"kind"`
+	Kind isInstruction_Kind `protobuf_oneof:"kind"`
+	// The client account for which it is given, or empty for the firm's own holdings. That account is then the buyer, the seller or the payer.
+	// A change whose target is only a reference needs none, if the gateway has that instruction or it is in the same call.
+	Account       string `protobuf:"bytes,30,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +217,13 @@ func (x *Instruction) GetReleaseReservation() *Reservation {
 		}
 	}
 	return nil
+}
+
+func (x *Instruction) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 type isInstruction_Kind interface {
@@ -1561,8 +1571,10 @@ func (x *AcceptRedemptionResponse) GetSide() *Trade {
 }
 
 type FindRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// One of the firm's client accounts. A target that is only a reference needs none.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1602,6 +1614,13 @@ func (x *FindRequest) GetTarget() *Target {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *FindRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 type FindResponse struct {
@@ -1663,7 +1682,9 @@ type SearchTradesRequest struct {
 	// The whole id or reference.
 	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// An earlier answer's next.
-	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1729,13 @@ func (x *SearchTradesRequest) GetText() string {
 func (x *SearchTradesRequest) GetFrom() string {
 	if x != nil {
 		return x.From
+	}
+	return ""
+}
+
+func (x *SearchTradesRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
 	}
 	return ""
 }
@@ -1900,7 +1928,9 @@ type ListSidesRequest struct {
 	// An earlier answer's next.
 	From string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
 	// Lists only about so many of the oldest for each counterparty, so that one member's flood does not stand before the others' sides.
-	MostEach      uint32 `protobuf:"varint,5,opt,name=most_each,json=mostEach,proto3" json:"most_each,omitempty"`
+	MostEach uint32 `protobuf:"varint,5,opt,name=most_each,json=mostEach,proto3" json:"most_each,omitempty"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1970,6 +2000,13 @@ func (x *ListSidesRequest) GetMostEach() uint32 {
 	return 0
 }
 
+func (x *ListSidesRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
 type ListSidesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sides []*Status              `protobuf:"bytes,1,rep,name=sides,proto3" json:"sides,omitempty"`
@@ -2036,7 +2073,9 @@ type ListCancellationRequestsRequest struct {
 	// The most to list: 1,000 by default, and up to 100,000.
 	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	// An earlier answer's next.
-	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2081,6 +2120,13 @@ func (x *ListCancellationRequestsRequest) GetLimit() uint32 {
 func (x *ListCancellationRequestsRequest) GetFrom() string {
 	if x != nil {
 		return x.From
+	}
+	return ""
+}
+
+func (x *ListCancellationRequestsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
 	}
 	return ""
 }
@@ -2153,8 +2199,10 @@ type GetFundingRequest struct {
 	// Leaves out both lists of trades.
 	NeedsOnly bool `protobuf:"varint,2,opt,name=needs_only,json=needsOnly,proto3" json:"needs_only,omitempty"`
 	// An earlier answer's next_at_risk, and its next_held.
-	AtRiskFrom    string `protobuf:"bytes,3,opt,name=at_risk_from,json=atRiskFrom,proto3" json:"at_risk_from,omitempty"`
-	HeldFrom      string `protobuf:"bytes,4,opt,name=held_from,json=heldFrom,proto3" json:"held_from,omitempty"`
+	AtRiskFrom string `protobuf:"bytes,3,opt,name=at_risk_from,json=atRiskFrom,proto3" json:"at_risk_from,omitempty"`
+	HeldFrom   string `protobuf:"bytes,4,opt,name=held_from,json=heldFrom,proto3" json:"held_from,omitempty"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2213,6 +2261,13 @@ func (x *GetFundingRequest) GetAtRiskFrom() string {
 func (x *GetFundingRequest) GetHeldFrom() string {
 	if x != nil {
 		return x.HeldFrom
+	}
+	return ""
+}
+
+func (x *GetFundingRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
 	}
 	return ""
 }
@@ -2424,7 +2479,9 @@ func (x *GetFundingResponse) GetNextHeld() string {
 }
 
 type GetPositionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2457,6 +2514,13 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
 	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GetPositionsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 type Position struct {
@@ -2586,8 +2650,10 @@ type ListOutcomesRequest struct {
 	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// Leaves out what waits for its date, and what settled in the first cycle that tried it. A venue must ask so.
 	ExceptionsOnly bool `protobuf:"varint,2,opt,name=exceptions_only,json=exceptionsOnly,proto3" json:"exceptions_only,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListOutcomesRequest) Reset() {
@@ -2632,6 +2698,13 @@ func (x *ListOutcomesRequest) GetExceptionsOnly() bool {
 		return x.ExceptionsOnly
 	}
 	return false
+}
+
+func (x *ListOutcomesRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 type ListOutcomesResponse struct {
@@ -2704,8 +2777,10 @@ type ReadFeedRequest struct {
 	WaitSeconds uint32 `protobuf:"varint,2,opt,name=wait_seconds,json=waitSeconds,proto3" json:"wait_seconds,omitempty"`
 	// Leaves out the outcomes of what waits for its date, and of what settled in the first cycle that tried it.
 	ExceptionsOnly bool `protobuf:"varint,3,opt,name=exceptions_only,json=exceptionsOnly,proto3" json:"exceptions_only,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFeedRequest) Reset() {
@@ -2757,6 +2832,13 @@ func (x *ReadFeedRequest) GetExceptionsOnly() bool {
 		return x.ExceptionsOnly
 	}
 	return false
+}
+
+func (x *ReadFeedRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 type FeedEvent struct {
@@ -2978,7 +3060,9 @@ func (x *ReadFeedResponse) GetMore() bool {
 }
 
 type ListMandatesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3011,6 +3095,13 @@ func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListMandatesRequest.ProtoReflect.Descriptor instead.
 func (*ListMandatesRequest) Descriptor() ([]byte, []int) {
 	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ListMandatesRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 type MandateStatus struct {
@@ -3156,7 +3247,9 @@ type ListReservationsRequest struct {
 	// The most to list, up to 100,000. Without it they are all listed.
 	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	// An earlier answer's next.
-	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3201,6 +3294,13 @@ func (x *ListReservationsRequest) GetLimit() uint32 {
 func (x *ListReservationsRequest) GetFrom() string {
 	if x != nil {
 		return x.From
+	}
+	return ""
+}
+
+func (x *ListReservationsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
 	}
 	return ""
 }
@@ -3274,7 +3374,9 @@ type GetStatementRequest struct {
 	//
 	//	*GetStatementRequest_Cycle
 	//	*GetStatementRequest_Day
-	Period        isGetStatementRequest_Period `protobuf_oneof:"period"`
+	Period isGetStatementRequest_Period `protobuf_oneof:"period"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3337,6 +3439,13 @@ func (x *GetStatementRequest) GetDay() string {
 		if x, ok := x.Period.(*GetStatementRequest_Day); ok {
 			return x.Day
 		}
+	}
+	return ""
+}
+
+func (x *GetStatementRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
 	}
 	return ""
 }
@@ -3415,7 +3524,9 @@ type GetProofRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// The part of a shaped trade, from 1.
-	Part          uint32 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
+	Part uint32 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
+	// One of the firm's client accounts. A target that is only a reference needs none.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3464,6 +3575,13 @@ func (x *GetProofRequest) GetPart() uint32 {
 	return 0
 }
 
+func (x *GetProofRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
 type GetProofResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proof         []byte                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
@@ -3509,8 +3627,10 @@ func (x *GetProofResponse) GetProof() []byte {
 }
 
 type RenewProofRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Proof         []byte                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Proof []byte                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3550,6 +3670,13 @@ func (x *RenewProofRequest) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *RenewProofRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 type RenewProofResponse struct {
@@ -4031,7 +4158,9 @@ type GetInfoResponse struct {
 	CashToday string `protobuf:"bytes,8,opt,name=cash_today,json=cashToday,proto3" json:"cash_today,omitempty"`
 	FaceToday string `protobuf:"bytes,9,opt,name=face_today,json=faceToday,proto3" json:"face_today,omitempty"`
 	// The folder lacks the network's seal, as after a restore, so the gateway only serves reads.
-	Locked        bool `protobuf:"varint,10,opt,name=locked,proto3" json:"locked,omitempty"`
+	Locked bool `protobuf:"varint,10,opt,name=locked,proto3" json:"locked,omitempty"`
+	// The firm's client accounts whose keys the gateway has.
+	Accounts      []string `protobuf:"bytes,15,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4136,11 +4265,18 @@ func (x *GetInfoResponse) GetLocked() bool {
 	return false
 }
 
+func (x *GetInfoResponse) GetAccounts() []string {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 var File_korvane_gateway_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	" korvane/gateway/v1/gateway.proto\x12\x12korvane.gateway.v1\"\xcf\x06\n" +
+	" korvane/gateway/v1/gateway.proto\x12\x12korvane.gateway.v1\"\xe9\x06\n" +
 	"\vInstruction\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12/\n" +
 	"\x04side\x18\x02 \x01(\v2\x19.korvane.gateway.v1.TradeH\x00R\x04side\x121\n" +
@@ -4158,7 +4294,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06margin\x18\f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x06margin\x12?\n" +
 	"\tguarantee\x18\r \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\tguarantee\x125\n" +
 	"\x04draw\x18\x0e \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x04draw\x12R\n" +
-	"\x13release_reservation\x18\x0f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x12releaseReservationB\x06\n" +
+	"\x13release_reservation\x18\x0f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x12releaseReservation\x12\x18\n" +
+	"\aaccount\x18\x1e \x01(\tR\aaccountB\x06\n" +
 	"\x04kind\"\xd7\x04\n" +
 	"\x05Trade\x12\x1d\n" +
 	"\n" +
@@ -4261,15 +4398,17 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\apercent\x18\x04 \x01(\tR\apercent\"}\n" +
 	"\x18AcceptRedemptionResponse\x122\n" +
 	"\x06result\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\x12-\n" +
-	"\x04side\x18\x02 \x01(\v2\x19.korvane.gateway.v1.TradeR\x04side\"A\n" +
+	"\x04side\x18\x02 \x01(\v2\x19.korvane.gateway.v1.TradeR\x04side\"[\n" +
 	"\vFindRequest\x122\n" +
-	"\x06target\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.TargetR\x06target\"v\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.TargetR\x06target\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"v\n" +
 	"\fFindResponse\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.RecordR\x06record\x122\n" +
-	"\x06status\x18\x02 \x01(\v2\x1a.korvane.gateway.v1.StatusR\x06status\"=\n" +
+	"\x06status\x18\x02 \x01(\v2\x1a.korvane.gateway.v1.StatusR\x06status\"W\n" +
 	"\x13SearchTradesRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\tR\x04from\"r\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"r\n" +
 	"\x14SearchTradesResponse\x122\n" +
 	"\x06trades\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x06trades\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x12\n" +
@@ -4282,31 +4421,34 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"\x9f\x01\n" +
+	"incomplete\"\xb9\x01\n" +
 	"\x10ListSidesRequest\x12 \n" +
 	"\vallegements\x18\x01 \x01(\bR\vallegements\x12\"\n" +
 	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x1b\n" +
-	"\tmost_each\x18\x05 \x01(\rR\bmostEach\"m\n" +
+	"\tmost_each\x18\x05 \x01(\rR\bmostEach\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"m\n" +
 	"\x11ListSidesResponse\x120\n" +
 	"\x05sides\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x05sides\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\"K\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"e\n" +
 	"\x1fListCancellationRequestsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\tR\x04from\"~\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"~\n" +
 	" ListCancellationRequestsResponse\x122\n" +
 	"\x06trades\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\x06trades\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\"\x87\x01\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"\xa1\x01\n" +
 	"\x11GetFundingRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"needs_only\x18\x02 \x01(\bR\tneedsOnly\x12 \n" +
 	"\fat_risk_from\x18\x03 \x01(\tR\n" +
 	"atRiskFrom\x12\x1b\n" +
-	"\theld_from\x18\x04 \x01(\tR\bheldFrom\"\x92\x01\n" +
+	"\theld_from\x18\x04 \x01(\tR\bheldFrom\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"\x92\x01\n" +
 	"\x04Need\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\tR\x03day\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x14\n" +
@@ -4326,8 +4468,9 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\tmore_held\x18\a \x01(\bR\bmoreHeld\x12 \n" +
 	"\fnext_at_risk\x18\b \x01(\tR\n" +
 	"nextAtRisk\x12\x1b\n" +
-	"\tnext_held\x18\t \x01(\tR\bnextHeld\"\x15\n" +
-	"\x13GetPositionsRequest\"r\n" +
+	"\tnext_held\x18\t \x01(\tR\bnextHeld\"/\n" +
+	"\x13GetPositionsRequest\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"r\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\tR\tavailable\x12\x16\n" +
@@ -4335,18 +4478,20 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\breserved\x18\x04 \x01(\tR\breserved\"h\n" +
 	"\x14GetPositionsResponse\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12:\n" +
-	"\tpositions\x18\x02 \x03(\v2\x1c.korvane.gateway.v1.PositionR\tpositions\"R\n" +
+	"\tpositions\x18\x02 \x03(\v2\x1c.korvane.gateway.v1.PositionR\tpositions\"l\n" +
 	"\x13ListOutcomesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12'\n" +
-	"\x0fexceptions_only\x18\x02 \x01(\bR\x0eexceptionsOnly\"v\n" +
+	"\x0fexceptions_only\x18\x02 \x01(\bR\x0eexceptionsOnly\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"v\n" +
 	"\x14ListOutcomesResponse\x126\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x1a.korvane.gateway.v1.StatusR\boutcomes\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"q\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x8b\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12!\n" +
 	"\fwait_seconds\x18\x02 \x01(\rR\vwaitSeconds\x12'\n" +
-	"\x0fexceptions_only\x18\x03 \x01(\bR\x0eexceptionsOnly\"\xa0\x01\n" +
+	"\x0fexceptions_only\x18\x03 \x01(\bR\x0eexceptionsOnly\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"\xa0\x01\n" +
 	"\tFeedEvent\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x122\n" +
@@ -4361,8 +4506,9 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x10ReadFeedResponse\x125\n" +
 	"\x06events\x18\x01 \x03(\v2\x1d.korvane.gateway.v1.FeedEventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x15\n" +
-	"\x13ListMandatesRequest\"\xee\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"/\n" +
+	"\x13ListMandatesRequest\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"\xee\x01\n" +
 	"\rMandateStatus\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x125\n" +
 	"\amandate\x18\x02 \x01(\v2\x1b.korvane.gateway.v1.MandateR\amandate\x12\x12\n" +
@@ -4374,20 +4520,22 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"incomplete\x12 \n" +
 	"\vapproximate\x18\a \x01(\bR\vapproximate\"U\n" +
 	"\x14ListMandatesResponse\x12=\n" +
-	"\bmandates\x18\x01 \x03(\v2!.korvane.gateway.v1.MandateStatusR\bmandates\"C\n" +
+	"\bmandates\x18\x01 \x03(\v2!.korvane.gateway.v1.MandateStatusR\bmandates\"]\n" +
 	"\x17ListReservationsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\tR\x04from\"\xaa\x01\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"\xaa\x01\n" +
 	"\x18ListReservationsResponse\x129\n" +
 	"\amargins\x18\x01 \x03(\v2\x1f.korvane.gateway.v1.ReservationR\amargins\x12?\n" +
 	"\n" +
 	"guarantees\x18\x02 \x03(\v2\x1f.korvane.gateway.v1.ReservationR\n" +
 	"guarantees\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\"c\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"}\n" +
 	"\x13GetStatementRequest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
 	"\x05cycle\x18\x02 \x01(\x04H\x00R\x05cycle\x12\x12\n" +
-	"\x03day\x18\x03 \x01(\tH\x00R\x03dayB\b\n" +
+	"\x03day\x18\x03 \x01(\tH\x00R\x03day\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccountB\b\n" +
 	"\x06period\"\xb5\x01\n" +
 	"\x14GetStatementResponse\x12I\n" +
 	"\x05files\x18\x01 \x03(\v23.korvane.gateway.v1.GetStatementResponse.FilesEntryR\x05files\x12\x18\n" +
@@ -4395,14 +4543,16 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +
 	"\x0fGetProofRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.TargetR\x06target\x12\x12\n" +
-	"\x04part\x18\x02 \x01(\rR\x04part\"(\n" +
+	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"(\n" +
 	"\x10GetProofResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\")\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"C\n" +
 	"\x11RenewProofRequest\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"*\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"*\n" +
 	"\x12RenewProofResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\"'\n" +
 	"\x0fGetCycleRequest\x12\x14\n" +
@@ -4428,7 +4578,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x16ListTurnedAwayResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.korvane.gateway.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\x10\n" +
-	"\x0eGetInfoRequest\"\x9b\x02\n" +
+	"\x0eGetInfoRequest\"\xb7\x02\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x14\n" +
 	"\x05venue\x18\x02 \x01(\bR\x05venue\x12\x1a\n" +
@@ -4444,7 +4594,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"face_today\x18\t \x01(\tR\tfaceToday\x12\x16\n" +
 	"\x06locked\x18\n" +
-	" \x01(\bR\x06locked2\x87\x11\n" +
+	" \x01(\bR\x06locked\x12\x1a\n" +
+	"\baccounts\x18\x0f \x03(\tR\baccounts2\x87\x11\n" +
 	"\x0eGatewayService\x12U\n" +
 	"\bInstruct\x12#.korvane.gateway.v1.InstructRequest\x1a$.korvane.gateway.v1.InstructResponse\x12R\n" +
 	"\aApprove\x12\".korvane.gateway.v1.ApproveRequest\x1a#.korvane.gateway.v1.ApproveResponse\x12R\n" +

@@ -1,6 +1,6 @@
 import { ask, h, onSubmit, show } from "./dom.js";
 import { describeOutcome, drawNotice, forget, isDone, isOpen, keep, kept, notices, referenceOf } from "./notices.js";
-import { listed, sections, targetOf, tradeNamedBy } from "./sections.js";
+import { listed, sections, targetOf, tradeNamedBy, viewOf } from "./sections.js";
 
 // In milliseconds: how often a question is asked again, how long an answer may take before the page says so, and how long at all.
 const refresh = 2000, maxSilence = 6000, maxCall = 60_000;
@@ -9,6 +9,9 @@ const $ = id => document.getElementById(id);
 const feeds = {};
 // sending has the references of the acts that this tab awaits an answer to, and shown is the act in the dialog.
 const sending = new Set();
+// account is the client account whose trades the page shows, or empty for the firm's own. The folder's lists have every account's.
+const account = new URLSearchParams(location.search).get("account") ?? "";
+const byAccount = ["GetFunding", "ListCancellationRequests", "ListOutcomes", "ListSides", "SearchTrades"];
 let token = "", problem = "", shown;
 
 async function send(path, options) {
@@ -21,7 +24,7 @@ async function send(path, options) {
 }
 
 const call = (method, request) =>
-  send(`korvane.gateway.v1.GatewayService/${method}`, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request) });
+  send(`korvane.gateway.v1.GatewayService/${method}`, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(account && byAccount.includes(method) ? { account, ...request } : request) });
 
 // warn is for trouble with the page itself.
 function warn(text) {
@@ -45,7 +48,15 @@ function render() {
     token ? all.map(drawNotice) : all.some(n => !isDone(n, n.result)) && h("div.notice", h("p", "Something that was sent from this browser has failed, or has had no answer. Log in to see it.")));
   const { answer, trouble } = feeds.info ?? {};
   if (!answer) return show("account", trouble);
-  for (const [id, draw] of Object.entries(sections)) showPlain(id, draw(feeds, answer));
+  offerAccounts(answer);
+  for (const [id, draw] of Object.entries(sections)) showPlain(id, draw(feeds, { ...viewOf(answer, account), house: answer.firm }));
+}
+
+function offerAccounts({ firm, accounts = [] }) {
+  const names = [...new Set(["", ...accounts, account])], select = $("holdings");
+  if (JSON.stringify([...select.options].map(o => o.value)) === JSON.stringify(names)) return;
+  select.replaceChildren(...names.map(name => new Option(plain(name ? `Account ${name}` : `${firm}'s own`), name, false, name === account)));
+  select.hidden = names.length === 1;
 }
 
 // Without TLS a browser has six connections. The network's lists hang in an outage, and must leave some for a hold.
@@ -108,7 +119,7 @@ const pages = (method, field) => async ({ limit, ...request }) => {
 async function subjects() {
   const statuses = new Map();
   for (const { instruction } of ["unknown", "provisional"].flatMap(name => feeds[name].answer?.records?.filter(r => tradeNamedBy(r.instruction)).slice(0, maxFound) ?? [])) {
-    const found = await call("Find", { target: tradeNamedBy(instruction) }).catch(error => error.status < 500 ? {} : Promise.reject(error));
+    const found = await call("Find", { target: tradeNamedBy(instruction), account: instruction.account }).catch(error => error.status < 500 ? {} : Promise.reject(error));
     statuses.set(instruction.reference, found.status);
   }
   return statuses;
@@ -142,7 +153,7 @@ async function find({ text }, before) {
   rows.push(...search.trades ?? []);
   const alleged = s => s.state === "unmatched" && !s.reference;
   const all = new Set([...before?.targets ?? [], ...rows.filter(s => !alleged(s)).map(s => JSON.stringify(targetOf(s)))]), targets = [...all].slice(0, maxFound);
-  const found = await Promise.all(targets.map(target => call("Find", { target: JSON.parse(target) })));
+  const found = await Promise.all(targets.map(target => call("Find", { target: JSON.parse(target), account })));
   return { search, targets, others: [...found.map(f => f.status).filter(Boolean), ...rows.filter(alleged)], more: all.size > maxFound || search.more };
 }
 
@@ -214,6 +225,7 @@ onSubmit("find", form => {
   follow("found", find, { text: form.get("reference").trim() });
   render();
 });
+$("holdings").addEventListener("change", ({ target: { value } }) => location.search = value && new URLSearchParams({ account: value }));
 $("yes").addEventListener("click", () => carryOut(shown));
 $("close").addEventListener("click", () => $("confirm").close());
 $("confirm").addEventListener("close", render);

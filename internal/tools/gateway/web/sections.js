@@ -8,6 +8,10 @@ const goods = ({ asset, amount }, info) => asset === "CASH" ? money(amount, info
 const moment = text => `${text.slice(0, 10)} ${text.slice(11, 19)} UTC`;
 const sentence = (...clauses) => clauses.filter(Boolean).join(", ");
 
+// viewOf returns what GetInfo says, as one client account sees it, or with no name as the firm does.
+export const viewOf = (info, account) => ({ ...info, account: account || undefined, firm: account || (info.house ?? info.firm) });
+const forAccount = (account, words) => account ? `For the account ${account}: ${words}` : words;
+
 const price = (t, info) => t.kind === "free" ? "free of payment" : `for ${money(t.cash, info)}`;
 
 function describeDeal(t, info) {
@@ -52,9 +56,9 @@ const kinds = {
 };
 
 // A kind with no words of its own is shown whole.
-function describe({ instruction: { reference, ...rest }, onHold }, info) {
+function describe({ instruction: { reference, account, ...rest }, onHold }, info) {
   const [[kind, fields]] = Object.entries(rest);
-  return sentence(kinds[kind]?.(fields, info) ?? `${kind} ${JSON.stringify(fields)}`, onHold && "on hold until any instructor releases it");
+  return forAccount(account, sentence(kinds[kind]?.(fields, viewOf(info, account)) ?? `${kind} ${JSON.stringify(fields)}`, onHold && "on hold until any instructor releases it"));
 }
 
 export const describeResult = r => `${sentence(r.outcome.replace("_", " "), r.cycle && `from cycle ${r.cycle}`, r.reason)}. ${r.advice ?? ""}`;
@@ -71,9 +75,10 @@ function button(info, label, subject, method, request, more) {
     h("button", { "data-act": JSON.stringify({ label, subject, method, request, ...more }), "aria-label": `${label} ${subject}` }, label);
 }
 
-const change = (info, label, subject, target, caution) => button(info, label, subject, "Instruct", { instructions: [{ [label.toLowerCase()]: target }] }, { caution });
+const change = (info, label, subject, target, caution) => button(info, label, subject, "Instruct", { instructions: [{ [label.toLowerCase()]: target, account: info.account }] }, { caution });
 
-function recordButtons(record, info) {
+function recordButtons(record, page) {
+  const info = viewOf(page, record.instruction.account);
   const { instruction, instructedBy, decidedBy, result } = record, { reference } = instruction, subject = `${reference}: ${describe(record, info)}`;
   switch (result.outcome) {
   case "closed":
@@ -130,7 +135,7 @@ function stateOf({ state, parts }) {
 
 function statusButtons(s, info) {
   const t = s.trade, target = targetOf(s);
-  const subject = `${s.reference ?? t.tradeId}: ${describeTrade(t, info)}${s.part && !s.leg ? ", and the trade's other parts" : ""}`;
+  const subject = `${s.reference ?? t.tradeId}: ${forAccount(info.account, describeTrade(t, info))}${s.part && !s.leg ? ", and the trade's other parts" : ""}`;
   if (s.state === "unmatched") return s.reference && change(info, "Cancel", subject, target);
   if (info.venue || !isOpen(s)) return null;
   const weHold = ["both", t.buyer === info.firm ? "buyer" : "seller"].includes(s.onHoldBy);
@@ -171,7 +176,8 @@ function records({ records = [], next, incomplete }, name, none, info, feeds) {
 // listed returns every side and trade that the page shows.
 export const listed = feeds => Object.values(feeds).flatMap(({ answer: a = {} }) => [a.atRisk, a.held, a.sides, a.trades]).flat().filter(Boolean);
 
-function finding({ record, status }, info) {
+function finding({ record, status }, page) {
+  const info = viewOf(page, record.instruction.account);
   const known = status && status.state !== "unknown", given = record.instruction.side;
   return [
     h("p", describe(record, info)),
