@@ -48,7 +48,7 @@ Every command has --json, and --help with an example.`,
 	addGroup(root, "Trade by sending only your own side:", matchCommand(), sideCommand(), unmatchedCommand(), allegementsCommand(),
 		withdrawCommand(), requestCancelCommand())
 	addGroup(root, "Say when a saved trade may settle:", holdCommand(), releaseHoldCommand(), urgentCommand())
-	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(),
+	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(), accountsCommand(),
 		statementCommand(), cycleCommand(), proveCommand(), renewCommand(), confirmCommand(), verifyCommand())
 	addGroup(root, "Move and pledge holdings:", mintCommand(), burnCommand(), transferCommand(),
 		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(), reservationsCommand())

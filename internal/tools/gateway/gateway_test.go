@@ -97,6 +97,9 @@ type fixture struct {
 	// ahead is how far the gateway's clock is past noon.
 	ahead atomic.Int64
 	stop  func()
+
+	cluster     *localnet.Cluster
+	accountKeys func(string) (edsig.Signer, error)
 }
 
 func (f *fixture) must(err error) {
@@ -118,6 +121,7 @@ func start(t *testing.T, changes ...func(*protocol.Genesis)) *fixture {
 	cluster, err := localnet.Create(t.TempDir(), g, localnet.Options{})
 	f.must(err)
 	t.Cleanup(func() { cluster.Close() })
+	f.cluster = cluster
 	s, err := store.Create(f.dir)
 	f.must(err)
 	for name, rights := range map[string][]string{Read: {Read}, Instruct: {Instruct}, Approve: {Approve}, "all": {Read, Instruct, Approve}} {
@@ -136,6 +140,7 @@ func (f *fixture) serve(c *client.Client, s *store.Store) {
 	f.Gateway, err = New(f.Context(), c, c.As("Ada", f.key), s, time.Minute, slog.New(slog.DiscardHandler))
 	f.must(err)
 	f.network = emptyNetwork{f.firm, f.key}
+	f.SetAccountKeys(f.accountKeys)
 	f.sealer.notary = f.council
 	f.now = func() time.Time { return time.Date(2027, 1, 4, 12, 0, 0, int(f.ahead.Load()), time.UTC) }
 	ctx, cancel := context.WithCancel(f.Context())
@@ -413,6 +418,7 @@ func TestNoTransferIsDeclinedThatMayBeSent(t *testing.T) {
 	f.ask(Read, "ListOpen", `{"outcome": "unknown"}`, 200, "DECLINING")
 	f.ask(Approve, "Approve", `{"reference": "P"}`, 400, "NOT_AWAITING_APPROVAL")
 	f.network = emptyNetwork{f.firm, f.key}
+	f.SetAccountKeys(f.accountKeys)
 	f.ask(Approve, "Decline", `{"reference": "P"}`, 200, `"declined"`)
 }
 
