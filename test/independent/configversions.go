@@ -41,6 +41,7 @@ const (
 	setVersion          = 64 // Its name is the bytes of the version, and of the list of those who are left behind.
 	recoverGroup        = 67 // These two also have all their bytes for a name.
 	shutOut             = 70
+	setOwner            = 73
 )
 
 // changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, a successor with its consent,
@@ -56,6 +57,7 @@ var changeKinds = [...]struct{ name, fields string }{
 	admitVenue:          {"admit venue", "tku"}, suspendVenue: {"suspend venue", "t"}, reinstateVenue: {"reinstate venue", "t"},
 	replaceVenueKey: {"replace venue key", "tk"}, setVenueLimit: {"venue limit", "tu"},
 	setTotal:   {"total", "wu"},
+	setOwner:   {"owner", "t"},
 	setVersion: {"protocol version", "t"}, recoverGroup: {"recovery", "t"}, shutOut: {"shut out", "t"},
 }
 
@@ -172,7 +174,9 @@ type configVersion struct {
 	members, securities []string
 	keys                map[string][]byte // of members, venues and operators
 	venueLimits         map[string]uint64
-	barred              map[string]bool // members and venues that are suspended, and securities that are delisted
+	barred              map[string]bool   // members and venues that are suspended, and securities that are delisted
+	owners              map[string]string // of client accounts
+	suspendedByName     map[string]bool
 	carry               uint64
 	exclusion           string
 	halted              bool
@@ -228,13 +232,19 @@ func (n *network) after(old *configVersion, m motion, since uint64) (*configVers
 	ed.number, ed.since, ed.motion, ed.digest = old.number+1, since, m, n.motionDigest(m)
 	ed.keys, ed.barred = maps.Clone(old.keys), maps.Clone(old.barred)
 	ed.venueLimits = maps.Clone(old.venueLimits)
+	ed.owners, ed.suspendedByName = map[string]string{}, map[string]bool{}
+	maps.Copy(ed.owners, old.owners)
+	maps.Copy(ed.suspendedByName, old.suspendedByName)
 	for _, c := range m.changes {
 		member, listed, possible := slices.Contains(ed.members, c.name), slices.Contains(ed.securities, c.name), true
 		switch c.kind {
 		case admit:
 			possible, ed.members, ed.keys[c.name] = !member, append(slices.Clip(ed.members), c.name), c.key
 		case suspend, reinstate:
-			possible, ed.barred[c.name] = member, c.kind == suspend
+			possible = member
+			ed.setSuspended(c.name, c.kind == suspend)
+		case setOwner:
+			possible = ed.setOwner(old, c)
 		case replaceKey:
 			possible, ed.keys[c.name] = member, c.key
 		case list:

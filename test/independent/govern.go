@@ -41,7 +41,7 @@ var agenda = []func(*run, *rand.Rand){
 func (r *run) govern(ctx context.Context) {
 	dice, items := r.dice("operators"), r.agenda
 	if items == nil {
-		items = agenda
+		items = append(slices.Clone(agenda), (*run).keepAccount)
 	}
 	for round := 0; len(items) > 0; round++ {
 		for _, item := range some(dice, items, len(items)) {

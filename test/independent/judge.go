@@ -132,6 +132,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.values()
 		j.shapedEndings()
 		j.kindEndings()
+		j.accountEndings()
 		j.proofs()
 		j.commitProofs()
 		j.audited()

@@ -163,7 +163,7 @@ func TestAClientsAssetsStayApartFromItsFirms(t *testing.T) {
 	m.has(korvane(0, "positions", "--member", client, "--key", "kept/Ada%20C1.key"), "7000")
 
 	korvane(0, "export", "--history", "export")
-	out, code := c.korvane("", "audit", "export")
+	out, code := c.korvane("", "audit", "--history", "export")
 	if code != 0 {
 		t.Errorf("the audit exits with %d: %s", code, out)
 	}

@@ -51,7 +51,7 @@ func (g *Gateway) acceptanceOf(ctx context.Context, request *gw.AcceptRedemption
 	if unfound != nil {
 		return nil, unfound
 	}
-	return &gw.Instruction{Reference: request.Reference, Kind: &gw.Instruction_Side{Side: tradeOf(net, side.Identity, side.Terms)}}, nil
+	return &gw.Instruction{Reference: request.Reference, Account: g.accountName(), Kind: &gw.Instruction_Side{Side: tradeOf(net, side.Identity, side.Terms)}}, nil
 }
 
 // earlierAcceptance returns nil if the reference is unused.
@@ -64,7 +64,7 @@ func (g *Gateway) earlierAcceptance(ctx context.Context, reference string, wante
 	if err != nil {
 		return nil, err
 	}
-	if in.GetSide() != nil {
+	if in.GetSide() != nil && in.Account == g.accountName() {
 		if side := g.form().obligation(in.GetSide()); wanted.Check(g.client.Network(), side.Identity, side.Terms) == nil {
 			return in, nil
 		}

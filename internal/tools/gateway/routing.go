@@ -72,3 +72,7 @@ func (r byAccount) GetStatement(ctx context.Context, q *gw.GetStatementRequest) 
 func (r byAccount) RenewProof(ctx context.Context, q *gw.RenewProofRequest) (*gw.RenewProofResponse, error) {
 	return route(ctx, r, q, (*Gateway).RenewProof)
 }
+
+func (r byAccount) AcceptRedemption(ctx context.Context, q *gw.AcceptRedemptionRequest) (*gw.AcceptRedemptionResponse, error) {
+	return route(ctx, r, q, (*Gateway).AcceptRedemption)
+}

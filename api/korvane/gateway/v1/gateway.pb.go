@@ -1454,7 +1454,9 @@ type AcceptRedemptionRequest struct {
 	Agent string `protobuf:"bytes,2,opt,name=agent,proto3" json:"agent,omitempty"`
 	Isin  string `protobuf:"bytes,3,opt,name=isin,proto3" json:"isin,omitempty"`
 	// The lowest price to accept, in percent of the face amount, such as 101.5. It is 100 by default.
-	Percent       string `protobuf:"bytes,4,opt,name=percent,proto3" json:"percent,omitempty"`
+	Percent string `protobuf:"bytes,4,opt,name=percent,proto3" json:"percent,omitempty"`
+	// One of the firm's client accounts, or empty for its own holdings.
+	Account       string `protobuf:"bytes,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1515,13 @@ func (x *AcceptRedemptionRequest) GetIsin() string {
 func (x *AcceptRedemptionRequest) GetPercent() string {
 	if x != nil {
 		return x.Percent
+	}
+	return ""
+}
+
+func (x *AcceptRedemptionRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
 	}
 	return ""
 }
@@ -4390,12 +4399,13 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x0eDeclineRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\"E\n" +
 	"\x0fDeclineResponse\x122\n" +
-	"\x06result\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\"{\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\"\x95\x01\n" +
 	"\x17AcceptRedemptionRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12\x12\n" +
 	"\x04isin\x18\x03 \x01(\tR\x04isin\x12\x18\n" +
-	"\apercent\x18\x04 \x01(\tR\apercent\"}\n" +
+	"\apercent\x18\x04 \x01(\tR\apercent\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\tR\aaccount\"}\n" +
 	"\x18AcceptRedemptionResponse\x122\n" +
 	"\x06result\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.ResultR\x06result\x12-\n" +
 	"\x04side\x18\x02 \x01(\v2\x19.korvane.gateway.v1.TradeR\x04side\"[\n" +
