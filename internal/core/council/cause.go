@@ -269,10 +269,29 @@ func (s *standing) include(other *standing) {
 	s.forfeited = s.forfeited.Plus(other.forfeited)
 }
 
+// warmed is how many failures are brought into the cache together.
+const warmed = 64
+
+// warm reads some failures, so that the processor can wait for many cache misses at once. Its result means nothing.
+//
+//go:noinline
+func (fs *failures) warm(indexes []int32) (sum int64) {
+	for _, i := range indexes {
+		sum += fs.terms[i].Cash + int64(fs.terms[i].Buyer)
+		if int(i) < len(fs.shortfalls) {
+			sum += fs.shortfalls[i].ShortfallAmount + int64(fs.shortfalls[i].Account)
+		}
+	}
+	return sum
+}
+
 // examine takes the failures of one security.
 func (q *inquest) examine(indexes []int32) {
 	cash, bonds := q.cash, q.bonds
-	for _, i := range indexes {
+	for at, i := range indexes {
+		if at%warmed == 0 {
+			q.warm(indexes[at:min(len(indexes), at+warmed)])
+		}
 		f := q.at(i)
 		// Nobody has failed a party that holds the obligation itself.
 		if f.heldBy&protocol.BuyerParty == 0 {

@@ -9,7 +9,6 @@ import (
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/council/outcome"
-	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -17,41 +16,6 @@ import (
 // A proposal commits to the tree of its outcomes, so that tree lies between the cut-off and finality. From version 4 it lists an obligation
 // that is left open only in its first cycle, and when it ends. What it says of nearly all then follows from two bits: whether
 // netting left the obligation out, and whether this is its last try. The commit builds the tree again from whole rulings, and compares.
-
-// An expiry says which obligations have their last try in a cycle.
-type expiry struct {
-	cycle, carryCycles uint64
-	next               lots.Moment
-}
-
-func (e expiry) reached(n *note, savedFor uint64) bool {
-	if n.repo.OverAt(e.next) {
-		return true
-	}
-	if n.dated() {
-		return n.last < e.next.Day
-	}
-	return e.cycle-savedFor >= e.carryCycles+uint64(n.spared)
-}
-
-// lastTries has the positions of the carried obligations that have reached an expiry, unless the cycle spares them.
-type lastTries struct {
-	expiry
-	positions positionSet
-}
-
-// findLastTries reads every carried obligation, so a tally does it before the cut. Only a change of the schedule makes it do so again.
-func (t *Tally) findLastTries(e expiry) lastTries {
-	last := lastTries{expiry: e, positions: newPositionSet(t.carried.len())}
-	parallel.Stretches(t.carried.len(), leastStretch, func(start, end int) {
-		for position := start; position < end; position++ {
-			if n := t.noteAt(position); e.reached(&n, t.firstCycleAt(position)) {
-				last.positions.add(position)
-			}
-		}
-	})
-	return last
-}
 
 // A positionSet has a bit for each position of a book.
 type positionSet []uint64
@@ -76,16 +40,13 @@ type commitment struct {
 	*due
 	shortfalls []netting.Shortfall
 	carry      carrying
-	lastTry    positionSet
+	tries      *triesTable
 	// out has all that do not settle. unusual has those of them that need a whole ruling: the struck, and those that lacked nothing.
 	out, unusual positionSet
 }
 
 func (d *due) newCommitment(shortfalls []netting.Shortfall, carry carrying) *commitment {
-	c := &commitment{due: d, shortfalls: shortfalls, carry: carry, lastTry: d.lastTries.positions, out: newPositionSet(d.rows.Len()), unusual: newPositionSet(d.rows.Len())}
-	if e := d.expiry(carry); e != d.lastTries.expiry {
-		c.lastTry = d.findLastTries(e).positions
-	}
+	c := &commitment{due: d, shortfalls: shortfalls, carry: carry, tries: d.triesUnder(carry), out: newPositionSet(d.rows.Len()), unusual: newPositionSet(d.rows.Len())}
 	parallel.Stretches(len(shortfalls), longStretch, func(start, end int) {
 		for i := start; i < end; {
 			var out, unusual uint64
@@ -136,11 +97,11 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 			switch {
 			case !c.out.has(position):
 				tree.List(ref, false, protocol.OK)
-			case c.unusual.has(position), c.dates.anyLeg && c.isLastTry(position): // A leg of a repo does not simply end short.
+			case c.unusual.has(position), c.dates.anyLeg && c.tries.at(position)&lastTry != 0: // A leg of a repo does not simply end short.
 				short := c.shortfallAt(position)
 				c.ruleOn(&whole, ref, position, short == nil, short, c.carry)
 				add(&whole)
-			case c.isLastTry(position) && !c.goesOn(position):
+			case c.tries.ends(position, &c.carry.spared):
 				tree.List(ref, false, protocol.Shortfall)
 			case !isOld:
 				tree.List(ref, true, protocol.OK)
@@ -148,24 +109,6 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 		}
 	}
 	withdrawBefore(math.MaxUint32)
-}
-
-func (c *commitment) isLastTry(position int) bool {
-	if position < c.carried.len() {
-		return c.lastTry.has(position)
-	}
-	timing := c.dates.timingAt(position)
-	return c.expired(&note{last: timing.last, repo: timing.repo}, c.cycle, c.carry)
-}
-
-// goesOn reports whether an obligation is spared on its last try. Even that does not save one whose tries an amendment has cut short.
-func (c *commitment) goesOn(position int) bool {
-	if c.carry.spared.charged(position) == 0 {
-		return false
-	}
-	n := c.Tally.noteAt(position)
-	c.carry.apply(&n, position)
-	return !c.expired(&n, c.firstCycleAt(position), c.carry)
 }
 
 // shortfallAt returns nil unless netting left the obligation out.

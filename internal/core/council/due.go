@@ -404,14 +404,12 @@ type cycleOutcomes struct {
 // The others get no meaningful number.
 func (d *due) kept(shortfalls []netting.Shortfall, carry carrying) (slots, heldSlots []int32, count int) {
 	// Each slot is first 1 if its obligation stays, and then the sum of those before.
+	tries := d.triesUnder(carry)
 	stays := func(length int, positionAt func(int) int) []int32 {
 		list := make([]int32, length)
 		parallel.Stretches(length, leastStretch, func(start, end int) {
 			for i := start; i < end; i++ {
-				position := positionAt(i)
-				n := d.Tally.noteAt(position)
-				carry.apply(&n, position)
-				if !d.expired(&n, d.firstCycleAt(position), carry) || d.room.IsQueued(position) {
+				if position := positionAt(i); !tries.ends(position, &carry.spared) || d.room.IsQueued(position) {
 					list[i] = 1
 				}
 			}

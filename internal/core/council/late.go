@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
@@ -191,9 +192,10 @@ func (a *applicant) member(party protocol.Party) protocol.Member {
 	return a.buyer
 }
 
-// applicants lists them in parts, oldest first. There may be millions between the cut-off and finality, so it reads them on all cores.
-func (d *due) applicants(shortfalls []netting.Shortfall, first []uint32, from uint64) [][]applicant {
-	parts := make([][]applicant, d.rows.Len()/longStretch+1)
+// eachApplicant visits them in parts that run side by side, and in each part oldest first. No two parts share a word of a [positionSet].
+// It leaves out their parties, since there may be millions between the cut-off and finality.
+func (d *due) eachApplicant(shortfalls []netting.Shortfall, first []uint32, from uint64, visit func(part int, a applicant)) {
+	spares := sort.Search(d.rows.Len(), func(position int) bool { return d.firstCycleAt(position) >= from })
 	parallel.Stretches(d.rows.Len(), longStretch, func(start, end int) {
 		shortBefore := func(position int) int {
 			return sort.Search(len(shortfalls), func(i int) bool { return shortfalls[i].Index >= position })
@@ -202,7 +204,6 @@ func (d *due) applicants(shortfalls []netting.Shortfall, first []uint32, from ui
 			return sort.Search(len(d.held), func(i int) bool { return int(d.held[i]) >= position })
 		}
 		short, held := shortfalls[shortBefore(start):shortBefore(end)], d.held[heldBefore(start):heldBefore(end)]
-		part := make([]applicant, 0, len(short)+len(held))
 		for len(short)+len(held) > 0 {
 			var next netting.Shortfall
 			if len(held) == 0 || len(short) > 0 && short[0].Index < int(held[0]) {
@@ -212,36 +213,75 @@ func (d *due) applicants(shortfalls []netting.Shortfall, first []uint32, from ui
 				next.Index = int(held[0])
 				held = held[1:]
 			}
-			if n := d.noteAt(next.Index); !n.dated() {
-				part = append(part, d.applicant(&next, &n, first, from))
+			left := d.tries.at(next.Index)
+			if left&hasDates != 0 {
+				continue
 			}
+			a := applicant{position: uint32(next.Index), charged: protocol.Party(left & chargedBits), atFault: d.atFault(&next)}
+			switch _, listed := slices.BinarySearch(first, a.position); {
+			case left&sparedMost != 0:
+				a.turn = never
+			case listed:
+				a.turn = firstTurn
+			case next.Index >= spares:
+				a.turn = secondTurn
+			}
+			visit(start/longStretch, a)
 		}
-		parts[start/longStretch] = part
+	})
+}
+
+// atFault takes the shortfall of an obligation, which has no amount if that is held.
+func (d *due) atFault(short *netting.Shortfall) protocol.Party {
+	switch {
+	case short.ShortfallAmount == 0:
+		return cmp.Or(d.noteAt(short.Index).heldBy, protocol.BothParties)
+	case d.dates.rules.Exclusion != protocol.ExcludeMember:
+		return BlameOf(short).Party
+	case short.Account.Member() == d.rows.Terms(short.Index).Seller:
+		return protocol.SellerParty
+	}
+	return protocol.BuyerParty
+}
+
+// applicants lists them in parts, oldest first.
+func (d *due) applicants(shortfalls []netting.Shortfall, first []uint32, from uint64) [][]applicant {
+	parts := make([][]applicant, d.rows.Len()/longStretch+1)
+	d.eachApplicant(shortfalls, first, from, func(part int, a applicant) {
+		position := int(a.position)
+		terms := d.rows.Terms(position)
+		a.buyer = terms.Buyer
+		a.seller = terms.Seller
+		if position < d.carried.len() {
+			a.bundled = d.tries.at(position)&fromVenue != 0
+		} else {
+			a.bundled = d.venueAt(position) != 0
+		}
+		parts[part] = append(parts[part], a)
 	})
 	return parts
 }
 
-func (d *due) applicant(short *netting.Shortfall, n *note, first []uint32, from uint64) applicant {
-	terms := d.rows.Terms(short.Index)
-	a := applicant{
-		position: uint32(short.Index), buyer: terms.Buyer, seller: terms.Seller,
-		charged: n.charged, atFault: protocol.BuyerParty, bundled: d.venueAt(short.Index) != 0,
-	}
-	switch {
-	case short.ShortfallAmount == 0:
-		a.atFault = cmp.Or(n.heldBy, protocol.BothParties)
-	case short.Account.Member() == terms.Seller:
-		a.atFault = protocol.SellerParty
-	}
-	switch _, listed := slices.BinarySearch(first, a.position); {
-	case n.spared == math.MaxUint32:
-		a.turn = never
-	case listed:
-		a.turn = firstTurn
-	case d.firstCycleAt(short.Index) >= from:
-		a.turn = secondTurn
-	}
-	return a
+func (d *due) noneSpared() spared {
+	return spared{toBuyer: newPositionSet(d.rows.Len()), toSeller: newPositionSet(d.rows.Len())}
+}
+
+// spareAll is spare where there is room for all, so that their order makes no difference. It fails if the counts must say who is charged for one.
+func (d *due) spareAll(shortfalls []netting.Shortfall, first []uint32, from uint64) (_ spared, ok bool) {
+	s := d.noneSpared()
+	var undecided atomic.Bool
+	d.eachApplicant(shortfalls, first, from, func(_ int, a applicant) {
+		switch charged := cmp.Or(a.charged, a.atFault); {
+		case a.turn == never:
+		case charged == protocol.BuyerParty:
+			s.toBuyer.add(int(a.position))
+		case charged == protocol.SellerParty:
+			s.toSeller.add(int(a.position))
+		default:
+			undecided.Store(true)
+		}
+	})
+	return s, !undecided.Load()
 }
 
 // spare chooses what a cycle spares, of those at some sorted positions, and then of all others from some first cycle on. It takes
@@ -249,6 +289,11 @@ func (d *due) applicant(short *netting.Shortfall, n *note, first []uint32, from 
 func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, from uint64, rules *protocol.Network) (_ spared, crowded bool) {
 	signed, bundled := places{rules: rules}, places{rules: rules}
 	room := protocol.Divide(rules.ObligationTotal, rules.Firms(), 1)
+	if int64(len(shortfalls)+len(d.held)) <= room.Common {
+		if s, ok := d.spareAll(shortfalls, first, from); ok {
+			return s, false
+		}
+	}
 	applicants := d.applicants(shortfalls, first, from)
 	each := func(visit func(*applicant, *places)) {
 		for _, part := range applicants {
@@ -266,7 +311,7 @@ func (d *due) spare(shortfalls []netting.Shortfall, first []uint32, from uint64,
 			p.take(a.member(a.charged))
 		}
 	})
-	s := spared{toBuyer: newPositionSet(d.rows.Len()), toSeller: newPositionSet(d.rows.Len())}
+	s := d.noneSpared()
 	pass := func(turn uint8) {
 		each(func(a *applicant, p *places) {
 			if a.turn != turn {

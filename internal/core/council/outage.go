@@ -185,7 +185,11 @@ func (c *Council) debt() (owed debt) {
 	// If the outage reaches the end of the day, a venue's trade that fails may keep its room through the last day of another.
 	endsDay := d.cycle < c.away.last && d.nextDay == d.dates.day && c.net.Day(c.away.last+1) > d.dates.day
 	endsDay = endsDay && (!c.rules.Reprieves() || d.room.HasWaiters()) // That other draws on an allowance, unless it is queued.
+	table := d.triesUnder(s.carry)
 	fail := func(owed *debt, position int) {
+		if !endsDay && table.at(position)&hasDates == 0 && !table.ends(position, &s.carry.spared) {
+			return
+		}
 		n, first := d.Tally.noteAt(position), d.firstCycleAt(position)
 		s.carry.apply(&n, position)
 		ends := d.expired(&n, first, s.carry)

@@ -28,7 +28,8 @@ type Tally struct {
 	backlog Backlog
 	// These are the rules of those names, for the cycle.
 	takesTurns, packsSnapshots, listsOnce bool
-	lastTries                             lastTries
+	// tries has only its expiry until the tally has begun.
+	tries triesTable
 	// carried is the backlog's, and once the tally has begun, all that the cycle tries of the backlog.
 	carried carried
 	shards  inflows
@@ -111,7 +112,7 @@ func (c *Council) NewTally() *Tally {
 		cycle: c.settled + 1, limits: c.nettingLimits(), carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures(), scan: c.mandates.queues.NewScan()},
 		dates:   dateTally{dateCounts: dateCounts{rules: c.rules}, day: c.Day(), cutoff: c.Cutoff(), waiting: c.waiting},
 		history: c.records, takesTurns: c.rules.TakesTurns(), packsSnapshots: c.rules.CataloguesLots(), drafting: drafting{rules: c.rules},
-		listsOnce: c.rules.ListsFailuresOnce(), lastTries: lastTries{expiry: expiry{cycle: c.settled + 1, carryCycles: uint64(c.rules.CarryCycles), next: c.nextCutoff()}},
+		listsOnce: c.rules.ListsFailuresOnce(), tries: triesTable{expiry: expiry{cycle: c.settled + 1, carryCycles: uint64(c.rules.CarryCycles), next: c.nextCutoff()}},
 		backlog: Backlog{Opening: Opening{carried: c.carried, waiting: c.waiting}, cycle: c.settled + 1, net: c.net, rules: c.rules},
 	}
 }
@@ -142,7 +143,7 @@ func (t *Tally) Begin(o Opening) {
 		t.beginDates,
 		t.beginConditions,
 		t.beginStakes,
-		func() { t.lastTries = t.findLastTries(t.lastTries.expiry) },
+		func() { t.tries = t.newTriesTable(t.tries.expiry) },
 	}
 	parallel.Each(len(passes), func(i int) { passes[i]() })
 	t.carried.dropTerms() // Netting keeps its own.
