@@ -61,10 +61,11 @@ func (l *Ledger) buildOnStage(part protocol.Part) (legs movement, overdrawn []pr
 		member, staged := l.portfolio(m), base.legs.of(m)
 		more := 0
 		for _, leg := range legs.rest[m] {
-			at, found := protocol.FindLeg(staged, leg.Account)
-			staged = staged[at:]
+			staged = staged[sorted.Gallop(0, len(staged), func(i int) bool { return staged[i].Account >= leg.Account }):]
+			// An account that could meet its staged leg can meet a smaller debit.
+			doubtful := leg.Amount < 0 || base.overdrawn[leg.Account]
 			exact := true
-			if found {
+			if len(staged) > 0 && staged[0].Account == leg.Account {
 				leg.Amount, exact = protocol.AddAmounts(staged[0].Amount, leg.Amount)
 				more--
 			}
@@ -74,7 +75,7 @@ func (l *Ledger) buildOnStage(part protocol.Part) (legs movement, overdrawn []pr
 			if leg.Amount != 0 {
 				more++
 			}
-			if leg.Amount < 0 && member.free(leg.Account.Asset()) < -leg.Amount {
+			if doubtful && leg.Amount < 0 && member.free(leg.Account.Asset()) < -leg.Amount {
 				short[m] = append(short[m], leg)
 			}
 		}

@@ -3,6 +3,7 @@ package netting
 import (
 	"slices"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
@@ -64,12 +65,15 @@ func (r *waitingRoom) honourClaims(tooLate bool) (honoured bool) {
 
 // listClaims returns the carried and the free deliveries for which newer ones could make room, in the accounts that have changed or had some before.
 func (r *waitingRoom) listClaims() (positions []uint32) {
-	var queues []uint32
-	for index := range uint32(r.queues.length) {
-		if r.queues.at(index).mayClaim {
-			queues = append(queues, index)
+	parts := make([][]uint32, len(r.queues.chunks))
+	parallel.GuardedStretches(r.queues.length, chunkLength, func(start, end int) {
+		for index := uint32(start); index < uint32(end); index++ {
+			if r.queues.at(index).mayClaim {
+				parts[start/chunkLength] = append(parts[start/chunkLength], index)
+			}
 		}
-	}
+	})
+	queues := slices.Concat(parts...)
 	for _, found := range r.examineAll(queues, func(x *examiner, index uint32) { x.findClaims(r.queues.at(index)) }) {
 		positions = append(positions, found.claims...)
 	}
