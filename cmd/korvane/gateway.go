@@ -115,6 +115,7 @@ host may share a folder, and then act as one. docs/members/GATEWAY.md has the re
 	certificate.define(cmd)
 	awaitFounding(cmd, &c.genesis)
 	cmd.AddCommand(gatewayCallerCommand(), gatewaySumsCommand(), gatewayPartyCommand(), gatewayLogCommand(), gatewayUnlockCommand())
+	cmd.AddCommand(gatewayLendCommand(), gatewayBorrowCommand())
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		pair, err := certificate.read()
 		if err != nil {

@@ -144,7 +144,7 @@ var errCallerChanged = connect.NewError(connect.CodeUnauthenticated, "UNKNOWN_CA
 
 // stillCalling comes first in a transaction that acts for a caller, who was identified before the body of its request was read.
 func stillCalling(ctx context.Context, tx *store.Tx) error {
-	if c := callerOf(ctx); !tx.Stands(c) {
+	if c := callerOf(ctx); c != unasked && !tx.Stands(c) {
 		tx.Log(c.Name, "denied", "", "removed or replaced")
 		return errCallerChanged
 	}

@@ -183,6 +183,7 @@ func (g *Gateway) keepUp(ctx context.Context) {
 		}
 	})
 	probing.Go(func() { g.retry(ctx) })
+	probing.Go(func() { g.RunCredit(ctx) })
 	var after uint64
 	var reconciled time.Time
 	for idle.For(ctx, probeInterval) == nil {

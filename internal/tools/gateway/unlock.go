@@ -92,6 +92,7 @@ func unlock(tx *store.Tx, l store.Lock, second string, now time.Time) Unlocking 
 			done.Removed = append(done.Removed, c)
 		}
 	}
+	tx.StopCredit()
 	limit, used := tx.DailySums(), tx.Used(now)
 	tx.SetUsed(now, store.Sums{Cash: max(used.Cash, limit.Cash), Face: max(used.Face, limit.Face)})
 	tx.Log(second, "unlocked", "", fmt.Sprintf("with %s; %d instructions closed, %d callers removed", l.Consent, done.Closed, len(done.Removed)))

@@ -2487,6 +2487,264 @@ func (x *GetFundingResponse) GetNextHeld() string {
 	return ""
 }
 
+type GetCreditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCreditRequest) Reset() {
+	*x = GetCreditRequest{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCreditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCreditRequest) ProtoMessage() {}
+
+func (x *GetCreditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCreditRequest.ProtoReflect.Descriptor instead.
+func (*GetCreditRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
+}
+
+// A line is the credit between the firm and one member. Its figures follow each cycle within a few seconds, while a gateway runs.
+type CreditLine struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Counterparty string                 `protobuf:"bytes,1,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	Limit        string                 `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// What has been paid out, and not yet repaid.
+	Lent string `protobuf:"bytes,3,opt,name=lent,proto3" json:"lent,omitempty"`
+	// The part of that whose close a cycle has carried.
+	Overdue string `protobuf:"bytes,4,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// What may yet be paid out at the next cut-off.
+	Agreed string `protobuf:"bytes,5,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// The limit, less what is lent and agreed.
+	Left string `protobuf:"bytes,6,opt,name=left,proto3" json:"left,omitempty"`
+	// How many repos those are.
+	Repos uint32 `protobuf:"varint,7,opt,name=repos,proto3" json:"repos,omitempty"`
+	// What last went wrong, and in which cycle. It begins with a stable code, such as OVER_LIMIT.
+	Note          string `protobuf:"bytes,8,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreditLine) Reset() {
+	*x = CreditLine{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditLine) ProtoMessage() {}
+
+func (x *CreditLine) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditLine.ProtoReflect.Descriptor instead.
+func (*CreditLine) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *CreditLine) GetCounterparty() string {
+	if x != nil {
+		return x.Counterparty
+	}
+	return ""
+}
+
+func (x *CreditLine) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *CreditLine) GetLent() string {
+	if x != nil {
+		return x.Lent
+	}
+	return ""
+}
+
+func (x *CreditLine) GetOverdue() string {
+	if x != nil {
+		return x.Overdue
+	}
+	return ""
+}
+
+func (x *CreditLine) GetAgreed() string {
+	if x != nil {
+		return x.Agreed
+	}
+	return ""
+}
+
+func (x *CreditLine) GetLeft() string {
+	if x != nil {
+		return x.Left
+	}
+	return ""
+}
+
+func (x *CreditLine) GetRepos() uint32 {
+	if x != nil {
+		return x.Repos
+	}
+	return 0
+}
+
+func (x *CreditLine) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type Credit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The interest for a year of 360 days, as 3.25%.
+	Rate string `protobuf:"bytes,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	// When the list of eligible bonds was given.
+	PricedAt      string        `protobuf:"bytes,2,opt,name=priced_at,json=pricedAt,proto3" json:"priced_at,omitempty"`
+	Lines         []*CreditLine `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credit) Reset() {
+	*x = Credit{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credit) ProtoMessage() {}
+
+func (x *Credit) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credit.ProtoReflect.Descriptor instead.
+func (*Credit) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Credit) GetRate() string {
+	if x != nil {
+		return x.Rate
+	}
+	return ""
+}
+
+func (x *Credit) GetPricedAt() string {
+	if x != nil {
+		return x.PricedAt
+	}
+	return ""
+}
+
+func (x *Credit) GetLines() []*CreditLine {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type GetCreditResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is missing if the firm has no such line or loan.
+	Lending       *Credit `protobuf:"bytes,1,opt,name=lending,proto3" json:"lending,omitempty"`
+	Borrowing     *Credit `protobuf:"bytes,2,opt,name=borrowing,proto3" json:"borrowing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCreditResponse) Reset() {
+	*x = GetCreditResponse{}
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCreditResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCreditResponse) ProtoMessage() {}
+
+func (x *GetCreditResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCreditResponse.ProtoReflect.Descriptor instead.
+func (*GetCreditResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetCreditResponse) GetLending() *Credit {
+	if x != nil {
+		return x.Lending
+	}
+	return nil
+}
+
+func (x *GetCreditResponse) GetBorrowing() *Credit {
+	if x != nil {
+		return x.Borrowing
+	}
+	return nil
+}
+
 type GetPositionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of the firm's client accounts, or empty for its own holdings.
@@ -2497,7 +2755,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2767,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[30]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2780,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetPositionsRequest) GetAccount() string {
@@ -2545,7 +2803,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2815,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[31]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2828,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Position) GetAsset() string {
@@ -2611,7 +2869,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2881,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[32]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2894,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetPositionsResponse) GetCycle() uint64 {
@@ -2667,7 +2925,7 @@ type ListOutcomesRequest struct {
 
 func (x *ListOutcomesRequest) Reset() {
 	*x = ListOutcomesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2937,7 @@ func (x *ListOutcomesRequest) String() string {
 func (*ListOutcomesRequest) ProtoMessage() {}
 
 func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[33]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2950,7 @@ func (x *ListOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListOutcomesRequest) GetFrom() string {
@@ -2729,7 +2987,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2999,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[34]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +3012,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListOutcomesResponse) GetOutcomes() []*Status {
@@ -2794,7 +3052,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +3064,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[35]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +3077,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadFeedRequest) GetFrom() string {
@@ -2871,7 +3129,7 @@ type FeedEvent struct {
 
 func (x *FeedEvent) Reset() {
 	*x = FeedEvent{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3141,7 @@ func (x *FeedEvent) String() string {
 func (*FeedEvent) ProtoMessage() {}
 
 func (x *FeedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[36]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3154,7 @@ func (x *FeedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEvent.ProtoReflect.Descriptor instead.
 func (*FeedEvent) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FeedEvent) GetKind() string {
@@ -2943,7 +3201,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3213,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[37]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3226,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Payment) GetKind() string {
@@ -3019,7 +3277,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3289,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[38]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3302,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReadFeedResponse) GetEvents() []*FeedEvent {
@@ -3078,7 +3336,7 @@ type ListMandatesRequest struct {
 
 func (x *ListMandatesRequest) Reset() {
 	*x = ListMandatesRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3348,7 @@ func (x *ListMandatesRequest) String() string {
 func (*ListMandatesRequest) ProtoMessage() {}
 
 func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[39]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3361,7 @@ func (x *ListMandatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesRequest.ProtoReflect.Descriptor instead.
 func (*ListMandatesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListMandatesRequest) GetAccount() string {
@@ -3130,7 +3388,7 @@ type MandateStatus struct {
 
 func (x *MandateStatus) Reset() {
 	*x = MandateStatus{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3400,7 @@ func (x *MandateStatus) String() string {
 func (*MandateStatus) ProtoMessage() {}
 
 func (x *MandateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[40]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3413,7 @@ func (x *MandateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MandateStatus.ProtoReflect.Descriptor instead.
 func (*MandateStatus) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MandateStatus) GetMember() string {
@@ -3216,7 +3474,7 @@ type ListMandatesResponse struct {
 
 func (x *ListMandatesResponse) Reset() {
 	*x = ListMandatesResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3486,7 @@ func (x *ListMandatesResponse) String() string {
 func (*ListMandatesResponse) ProtoMessage() {}
 
 func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[41]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3499,7 @@ func (x *ListMandatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMandatesResponse.ProtoReflect.Descriptor instead.
 func (*ListMandatesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListMandatesResponse) GetMandates() []*MandateStatus {
@@ -3265,7 +3523,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3535,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[42]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3548,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListReservationsRequest) GetLimit() uint32 {
@@ -3326,7 +3584,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3596,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[43]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3609,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListReservationsResponse) GetMargins() []*Reservation {
@@ -3392,7 +3650,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3662,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[44]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3675,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetStatementRequest) GetFormat() string {
@@ -3487,7 +3745,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3757,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[45]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3770,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetStatementResponse) GetFiles() map[string]string {
@@ -3542,7 +3800,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3812,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[46]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3825,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetProofRequest) GetTarget() *Target {
@@ -3600,7 +3858,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3870,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[47]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3883,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -3646,7 +3904,7 @@ type RenewProofRequest struct {
 
 func (x *RenewProofRequest) Reset() {
 	*x = RenewProofRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3916,7 @@ func (x *RenewProofRequest) String() string {
 func (*RenewProofRequest) ProtoMessage() {}
 
 func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[48]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3929,7 @@ func (x *RenewProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofRequest.ProtoReflect.Descriptor instead.
 func (*RenewProofRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RenewProofRequest) GetProof() []byte {
@@ -3697,7 +3955,7 @@ type RenewProofResponse struct {
 
 func (x *RenewProofResponse) Reset() {
 	*x = RenewProofResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3967,7 @@ func (x *RenewProofResponse) String() string {
 func (*RenewProofResponse) ProtoMessage() {}
 
 func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[49]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3980,7 @@ func (x *RenewProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewProofResponse.ProtoReflect.Descriptor instead.
 func (*RenewProofResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RenewProofResponse) GetProof() []byte {
@@ -3742,7 +4000,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +4012,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[50]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +4025,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -3789,7 +4047,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +4059,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[51]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +4072,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetCycleResponse) GetCycle() uint64 {
@@ -3847,7 +4105,7 @@ type GetLogRequest struct {
 
 func (x *GetLogRequest) Reset() {
 	*x = GetLogRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +4117,7 @@ func (x *GetLogRequest) String() string {
 func (*GetLogRequest) ProtoMessage() {}
 
 func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[52]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +4130,7 @@ func (x *GetLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogRequest.ProtoReflect.Descriptor instead.
 func (*GetLogRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetLogRequest) GetAfter() uint64 {
@@ -3899,7 +4157,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4169,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[53]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4182,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -3985,7 +4243,7 @@ type GetLogResponse struct {
 
 func (x *GetLogResponse) Reset() {
 	*x = GetLogResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4255,7 @@ func (x *GetLogResponse) String() string {
 func (*GetLogResponse) ProtoMessage() {}
 
 func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[54]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4268,7 @@ func (x *GetLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogResponse.ProtoReflect.Descriptor instead.
 func (*GetLogResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetLogResponse) GetEvents() []*Event {
@@ -4029,7 +4287,7 @@ type ListTurnedAwayRequest struct {
 
 func (x *ListTurnedAwayRequest) Reset() {
 	*x = ListTurnedAwayRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4299,7 @@ func (x *ListTurnedAwayRequest) String() string {
 func (*ListTurnedAwayRequest) ProtoMessage() {}
 
 func (x *ListTurnedAwayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[55]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4312,7 @@ func (x *ListTurnedAwayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTurnedAwayRequest.ProtoReflect.Descriptor instead.
 func (*ListTurnedAwayRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{55}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListTurnedAwayRequest) GetAfter() uint64 {
@@ -4076,7 +4334,7 @@ type ListTurnedAwayResponse struct {
 
 func (x *ListTurnedAwayResponse) Reset() {
 	*x = ListTurnedAwayResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4346,7 @@ func (x *ListTurnedAwayResponse) String() string {
 func (*ListTurnedAwayResponse) ProtoMessage() {}
 
 func (x *ListTurnedAwayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[56]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4359,7 @@ func (x *ListTurnedAwayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTurnedAwayResponse.ProtoReflect.Descriptor instead.
 func (*ListTurnedAwayResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{56}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListTurnedAwayResponse) GetEvents() []*Event {
@@ -4126,7 +4384,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[57]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4396,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[57]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4409,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{57}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{61}
 }
 
 type GetInfoResponse struct {
@@ -4176,7 +4434,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[58]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4446,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[58]
+	mi := &file_korvane_gateway_v1_gateway_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4459,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{58}
+	return file_korvane_gateway_v1_gateway_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetInfoResponse) GetFirm() string {
@@ -4478,7 +4736,25 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\tmore_held\x18\a \x01(\bR\bmoreHeld\x12 \n" +
 	"\fnext_at_risk\x18\b \x01(\tR\n" +
 	"nextAtRisk\x12\x1b\n" +
-	"\tnext_held\x18\t \x01(\tR\bnextHeld\"/\n" +
+	"\tnext_held\x18\t \x01(\tR\bnextHeld\"\x12\n" +
+	"\x10GetCreditRequest\"\xca\x01\n" +
+	"\n" +
+	"CreditLine\x12\"\n" +
+	"\fcounterparty\x18\x01 \x01(\tR\fcounterparty\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\tR\x05limit\x12\x12\n" +
+	"\x04lent\x18\x03 \x01(\tR\x04lent\x12\x18\n" +
+	"\aoverdue\x18\x04 \x01(\tR\aoverdue\x12\x16\n" +
+	"\x06agreed\x18\x05 \x01(\tR\x06agreed\x12\x12\n" +
+	"\x04left\x18\x06 \x01(\tR\x04left\x12\x14\n" +
+	"\x05repos\x18\a \x01(\rR\x05repos\x12\x12\n" +
+	"\x04note\x18\b \x01(\tR\x04note\"o\n" +
+	"\x06Credit\x12\x12\n" +
+	"\x04rate\x18\x01 \x01(\tR\x04rate\x12\x1b\n" +
+	"\tpriced_at\x18\x02 \x01(\tR\bpricedAt\x124\n" +
+	"\x05lines\x18\x03 \x03(\v2\x1e.korvane.gateway.v1.CreditLineR\x05lines\"\x83\x01\n" +
+	"\x11GetCreditResponse\x124\n" +
+	"\alending\x18\x01 \x01(\v2\x1a.korvane.gateway.v1.CreditR\alending\x128\n" +
+	"\tborrowing\x18\x02 \x01(\v2\x1a.korvane.gateway.v1.CreditR\tborrowing\"/\n" +
 	"\x13GetPositionsRequest\x12\x18\n" +
 	"\aaccount\x18\x0f \x01(\tR\aaccount\"r\n" +
 	"\bPosition\x12\x14\n" +
@@ -4605,7 +4881,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"face_today\x18\t \x01(\tR\tfaceToday\x12\x16\n" +
 	"\x06locked\x18\n" +
 	" \x01(\bR\x06locked\x12\x1a\n" +
-	"\baccounts\x18\x0f \x03(\tR\baccounts2\x87\x11\n" +
+	"\baccounts\x18\x0f \x03(\tR\baccounts2\xe6\x11\n" +
 	"\x0eGatewayService\x12U\n" +
 	"\bInstruct\x12#.korvane.gateway.v1.InstructRequest\x1a$.korvane.gateway.v1.InstructResponse\x12R\n" +
 	"\aApprove\x12\".korvane.gateway.v1.ApproveRequest\x1a#.korvane.gateway.v1.ApproveResponse\x12R\n" +
@@ -4617,7 +4893,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\tListSides\x12$.korvane.gateway.v1.ListSidesRequest\x1a%.korvane.gateway.v1.ListSidesResponse\"\x03\x90\x02\x01\x12\x8a\x01\n" +
 	"\x18ListCancellationRequests\x123.korvane.gateway.v1.ListCancellationRequestsRequest\x1a4.korvane.gateway.v1.ListCancellationRequestsResponse\"\x03\x90\x02\x01\x12`\n" +
 	"\n" +
-	"GetFunding\x12%.korvane.gateway.v1.GetFundingRequest\x1a&.korvane.gateway.v1.GetFundingResponse\"\x03\x90\x02\x01\x12f\n" +
+	"GetFunding\x12%.korvane.gateway.v1.GetFundingRequest\x1a&.korvane.gateway.v1.GetFundingResponse\"\x03\x90\x02\x01\x12]\n" +
+	"\tGetCredit\x12$.korvane.gateway.v1.GetCreditRequest\x1a%.korvane.gateway.v1.GetCreditResponse\"\x03\x90\x02\x01\x12f\n" +
 	"\fGetPositions\x12'.korvane.gateway.v1.GetPositionsRequest\x1a(.korvane.gateway.v1.GetPositionsResponse\"\x03\x90\x02\x01\x12f\n" +
 	"\fListOutcomes\x12'.korvane.gateway.v1.ListOutcomesRequest\x1a(.korvane.gateway.v1.ListOutcomesResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\bReadFeed\x12#.korvane.gateway.v1.ReadFeedRequest\x1a$.korvane.gateway.v1.ReadFeedResponse\"\x03\x90\x02\x01\x12f\n" +
@@ -4644,7 +4921,7 @@ func file_korvane_gateway_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_korvane_gateway_v1_gateway_proto_rawDescData
 }
 
-var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_korvane_gateway_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
 	(*Instruction)(nil),                      // 0: korvane.gateway.v1.Instruction
 	(*Trade)(nil),                            // 1: korvane.gateway.v1.Trade
@@ -4676,36 +4953,40 @@ var file_korvane_gateway_v1_gateway_proto_goTypes = []any{
 	(*GetFundingRequest)(nil),                // 27: korvane.gateway.v1.GetFundingRequest
 	(*Need)(nil),                             // 28: korvane.gateway.v1.Need
 	(*GetFundingResponse)(nil),               // 29: korvane.gateway.v1.GetFundingResponse
-	(*GetPositionsRequest)(nil),              // 30: korvane.gateway.v1.GetPositionsRequest
-	(*Position)(nil),                         // 31: korvane.gateway.v1.Position
-	(*GetPositionsResponse)(nil),             // 32: korvane.gateway.v1.GetPositionsResponse
-	(*ListOutcomesRequest)(nil),              // 33: korvane.gateway.v1.ListOutcomesRequest
-	(*ListOutcomesResponse)(nil),             // 34: korvane.gateway.v1.ListOutcomesResponse
-	(*ReadFeedRequest)(nil),                  // 35: korvane.gateway.v1.ReadFeedRequest
-	(*FeedEvent)(nil),                        // 36: korvane.gateway.v1.FeedEvent
-	(*Payment)(nil),                          // 37: korvane.gateway.v1.Payment
-	(*ReadFeedResponse)(nil),                 // 38: korvane.gateway.v1.ReadFeedResponse
-	(*ListMandatesRequest)(nil),              // 39: korvane.gateway.v1.ListMandatesRequest
-	(*MandateStatus)(nil),                    // 40: korvane.gateway.v1.MandateStatus
-	(*ListMandatesResponse)(nil),             // 41: korvane.gateway.v1.ListMandatesResponse
-	(*ListReservationsRequest)(nil),          // 42: korvane.gateway.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),         // 43: korvane.gateway.v1.ListReservationsResponse
-	(*GetStatementRequest)(nil),              // 44: korvane.gateway.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),             // 45: korvane.gateway.v1.GetStatementResponse
-	(*GetProofRequest)(nil),                  // 46: korvane.gateway.v1.GetProofRequest
-	(*GetProofResponse)(nil),                 // 47: korvane.gateway.v1.GetProofResponse
-	(*RenewProofRequest)(nil),                // 48: korvane.gateway.v1.RenewProofRequest
-	(*RenewProofResponse)(nil),               // 49: korvane.gateway.v1.RenewProofResponse
-	(*GetCycleRequest)(nil),                  // 50: korvane.gateway.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),                 // 51: korvane.gateway.v1.GetCycleResponse
-	(*GetLogRequest)(nil),                    // 52: korvane.gateway.v1.GetLogRequest
-	(*Event)(nil),                            // 53: korvane.gateway.v1.Event
-	(*GetLogResponse)(nil),                   // 54: korvane.gateway.v1.GetLogResponse
-	(*ListTurnedAwayRequest)(nil),            // 55: korvane.gateway.v1.ListTurnedAwayRequest
-	(*ListTurnedAwayResponse)(nil),           // 56: korvane.gateway.v1.ListTurnedAwayResponse
-	(*GetInfoRequest)(nil),                   // 57: korvane.gateway.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),                  // 58: korvane.gateway.v1.GetInfoResponse
-	nil,                                      // 59: korvane.gateway.v1.GetStatementResponse.FilesEntry
+	(*GetCreditRequest)(nil),                 // 30: korvane.gateway.v1.GetCreditRequest
+	(*CreditLine)(nil),                       // 31: korvane.gateway.v1.CreditLine
+	(*Credit)(nil),                           // 32: korvane.gateway.v1.Credit
+	(*GetCreditResponse)(nil),                // 33: korvane.gateway.v1.GetCreditResponse
+	(*GetPositionsRequest)(nil),              // 34: korvane.gateway.v1.GetPositionsRequest
+	(*Position)(nil),                         // 35: korvane.gateway.v1.Position
+	(*GetPositionsResponse)(nil),             // 36: korvane.gateway.v1.GetPositionsResponse
+	(*ListOutcomesRequest)(nil),              // 37: korvane.gateway.v1.ListOutcomesRequest
+	(*ListOutcomesResponse)(nil),             // 38: korvane.gateway.v1.ListOutcomesResponse
+	(*ReadFeedRequest)(nil),                  // 39: korvane.gateway.v1.ReadFeedRequest
+	(*FeedEvent)(nil),                        // 40: korvane.gateway.v1.FeedEvent
+	(*Payment)(nil),                          // 41: korvane.gateway.v1.Payment
+	(*ReadFeedResponse)(nil),                 // 42: korvane.gateway.v1.ReadFeedResponse
+	(*ListMandatesRequest)(nil),              // 43: korvane.gateway.v1.ListMandatesRequest
+	(*MandateStatus)(nil),                    // 44: korvane.gateway.v1.MandateStatus
+	(*ListMandatesResponse)(nil),             // 45: korvane.gateway.v1.ListMandatesResponse
+	(*ListReservationsRequest)(nil),          // 46: korvane.gateway.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),         // 47: korvane.gateway.v1.ListReservationsResponse
+	(*GetStatementRequest)(nil),              // 48: korvane.gateway.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),             // 49: korvane.gateway.v1.GetStatementResponse
+	(*GetProofRequest)(nil),                  // 50: korvane.gateway.v1.GetProofRequest
+	(*GetProofResponse)(nil),                 // 51: korvane.gateway.v1.GetProofResponse
+	(*RenewProofRequest)(nil),                // 52: korvane.gateway.v1.RenewProofRequest
+	(*RenewProofResponse)(nil),               // 53: korvane.gateway.v1.RenewProofResponse
+	(*GetCycleRequest)(nil),                  // 54: korvane.gateway.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),                 // 55: korvane.gateway.v1.GetCycleResponse
+	(*GetLogRequest)(nil),                    // 56: korvane.gateway.v1.GetLogRequest
+	(*Event)(nil),                            // 57: korvane.gateway.v1.Event
+	(*GetLogResponse)(nil),                   // 58: korvane.gateway.v1.GetLogResponse
+	(*ListTurnedAwayRequest)(nil),            // 59: korvane.gateway.v1.ListTurnedAwayRequest
+	(*ListTurnedAwayResponse)(nil),           // 60: korvane.gateway.v1.ListTurnedAwayResponse
+	(*GetInfoRequest)(nil),                   // 61: korvane.gateway.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),                  // 62: korvane.gateway.v1.GetInfoResponse
+	nil,                                      // 63: korvane.gateway.v1.GetStatementResponse.FilesEntry
 }
 var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	1,  // 0: korvane.gateway.v1.Instruction.side:type_name -> korvane.gateway.v1.Trade
@@ -4742,69 +5023,74 @@ var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	28, // 31: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
 	8,  // 32: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
 	8,  // 33: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
-	31, // 34: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
-	8,  // 35: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
-	8,  // 36: korvane.gateway.v1.FeedEvent.status:type_name -> korvane.gateway.v1.Status
-	37, // 37: korvane.gateway.v1.FeedEvent.payment:type_name -> korvane.gateway.v1.Payment
-	36, // 38: korvane.gateway.v1.ReadFeedResponse.events:type_name -> korvane.gateway.v1.FeedEvent
-	3,  // 39: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
-	40, // 40: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
-	5,  // 41: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
-	5,  // 42: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
-	59, // 43: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
-	2,  // 44: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
-	0,  // 45: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
-	53, // 46: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
-	53, // 47: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
-	9,  // 48: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
-	11, // 49: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
-	13, // 50: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
-	15, // 51: korvane.gateway.v1.GatewayService.AcceptRedemption:input_type -> korvane.gateway.v1.AcceptRedemptionRequest
-	17, // 52: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
-	19, // 53: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
-	21, // 54: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
-	23, // 55: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
-	25, // 56: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
-	27, // 57: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
-	30, // 58: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
-	33, // 59: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
-	35, // 60: korvane.gateway.v1.GatewayService.ReadFeed:input_type -> korvane.gateway.v1.ReadFeedRequest
-	39, // 61: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
-	42, // 62: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
-	44, // 63: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
-	46, // 64: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
-	48, // 65: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
-	50, // 66: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
-	52, // 67: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
-	55, // 68: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
-	57, // 69: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
-	10, // 70: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
-	12, // 71: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
-	14, // 72: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
-	16, // 73: korvane.gateway.v1.GatewayService.AcceptRedemption:output_type -> korvane.gateway.v1.AcceptRedemptionResponse
-	18, // 74: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
-	20, // 75: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
-	22, // 76: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
-	24, // 77: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
-	26, // 78: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
-	29, // 79: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
-	32, // 80: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
-	34, // 81: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
-	38, // 82: korvane.gateway.v1.GatewayService.ReadFeed:output_type -> korvane.gateway.v1.ReadFeedResponse
-	41, // 83: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
-	43, // 84: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
-	45, // 85: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
-	47, // 86: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
-	49, // 87: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
-	51, // 88: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
-	54, // 89: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
-	56, // 90: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
-	58, // 91: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
-	70, // [70:92] is the sub-list for method output_type
-	48, // [48:70] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	31, // 34: korvane.gateway.v1.Credit.lines:type_name -> korvane.gateway.v1.CreditLine
+	32, // 35: korvane.gateway.v1.GetCreditResponse.lending:type_name -> korvane.gateway.v1.Credit
+	32, // 36: korvane.gateway.v1.GetCreditResponse.borrowing:type_name -> korvane.gateway.v1.Credit
+	35, // 37: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
+	8,  // 38: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
+	8,  // 39: korvane.gateway.v1.FeedEvent.status:type_name -> korvane.gateway.v1.Status
+	41, // 40: korvane.gateway.v1.FeedEvent.payment:type_name -> korvane.gateway.v1.Payment
+	40, // 41: korvane.gateway.v1.ReadFeedResponse.events:type_name -> korvane.gateway.v1.FeedEvent
+	3,  // 42: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
+	44, // 43: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
+	5,  // 44: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
+	5,  // 45: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
+	63, // 46: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
+	2,  // 47: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
+	0,  // 48: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
+	57, // 49: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
+	57, // 50: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
+	9,  // 51: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
+	11, // 52: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
+	13, // 53: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
+	15, // 54: korvane.gateway.v1.GatewayService.AcceptRedemption:input_type -> korvane.gateway.v1.AcceptRedemptionRequest
+	17, // 55: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
+	19, // 56: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
+	21, // 57: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
+	23, // 58: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
+	25, // 59: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
+	27, // 60: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
+	30, // 61: korvane.gateway.v1.GatewayService.GetCredit:input_type -> korvane.gateway.v1.GetCreditRequest
+	34, // 62: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
+	37, // 63: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
+	39, // 64: korvane.gateway.v1.GatewayService.ReadFeed:input_type -> korvane.gateway.v1.ReadFeedRequest
+	43, // 65: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
+	46, // 66: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
+	48, // 67: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
+	50, // 68: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
+	52, // 69: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
+	54, // 70: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
+	56, // 71: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
+	59, // 72: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
+	61, // 73: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
+	10, // 74: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
+	12, // 75: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
+	14, // 76: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
+	16, // 77: korvane.gateway.v1.GatewayService.AcceptRedemption:output_type -> korvane.gateway.v1.AcceptRedemptionResponse
+	18, // 78: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
+	20, // 79: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
+	22, // 80: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
+	24, // 81: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
+	26, // 82: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
+	29, // 83: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
+	33, // 84: korvane.gateway.v1.GatewayService.GetCredit:output_type -> korvane.gateway.v1.GetCreditResponse
+	36, // 85: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
+	38, // 86: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
+	42, // 87: korvane.gateway.v1.GatewayService.ReadFeed:output_type -> korvane.gateway.v1.ReadFeedResponse
+	45, // 88: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
+	47, // 89: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
+	49, // 90: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
+	51, // 91: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
+	53, // 92: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
+	55, // 93: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
+	58, // 94: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
+	60, // 95: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
+	62, // 96: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
+	74, // [74:97] is the sub-list for method output_type
+	51, // [51:74] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_korvane_gateway_v1_gateway_proto_init() }
@@ -4829,7 +5115,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 		(*Instruction_ReleaseReservation)(nil),
 	}
 	file_korvane_gateway_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{}
-	file_korvane_gateway_v1_gateway_proto_msgTypes[44].OneofWrappers = []any{
+	file_korvane_gateway_v1_gateway_proto_msgTypes[48].OneofWrappers = []any{
 		(*GetStatementRequest_Cycle)(nil),
 		(*GetStatementRequest_Day)(nil),
 	}
@@ -4839,7 +5125,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_gateway_v1_gateway_proto_rawDesc), len(file_korvane_gateway_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

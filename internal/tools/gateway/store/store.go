@@ -43,7 +43,7 @@ CREATE TABLE entries (
 CREATE INDEX open ON entries (number) WHERE ` + isOpen + `;`
 
 // additions are made in any folder that lacks them. They need no new format, so a gateway that is yet to be upgraded can go on beside this one.
-const additions = `
+const additions = creditTables + `
 CREATE TABLE IF NOT EXISTS tries (subject BLOB, version INTEGER, entry INTEGER, row BLOB, last INTEGER, PRIMARY KEY (subject, version, entry, row)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS epochs (entry INTEGER PRIMARY KEY, epoch INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS refusals (body BLOB PRIMARY KEY, result BLOB NOT NULL) WITHOUT ROWID;

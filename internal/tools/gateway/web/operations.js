@@ -171,6 +171,7 @@ async function begin() {
   while (!feeds.info.answer) await new Promise(wake => setTimeout(wake, 50));
   if (feeds.info.answer.venue) return;
   follow("funding", "GetFunding", { limit: pageSize });
+  follow("credit", "GetCredit");
   follow("requests", "ListCancellationRequests", { limit: pageSize });
   follow("unmatched", "ListSides", { limit: pageSize });
   follow("alleged", "ListSides", { allegements: true, limit: pageSize });

@@ -198,6 +198,12 @@ function needs(all = [], info) {
   ]));
 }
 
+const creditLines = (c, party, verb, info) => c && [
+  table([party, "#Limit", `#${verb}`, "#Of that, overdue", "#Agreed for the next cut-off", "#Left", "Last trouble"], c.lines.map(l => [
+    l.counterparty, figure(l.limit), figure(l.lent), h(isZero(l.overdue) ? "span" : "span.short", figure(l.overdue)), figure(l.agreed), figure(l.left), l.note ?? "",
+  ])),
+  h("p.muted", `${sentence(`In ${info.currency}`, `at ${c.rate} a year`, c.pricedAt && `against the prices of ${moment(c.pricedAt)}`)}.`)];
+
 function whatNext({ funding, rejected }) {
   const { answer, trouble, at } = funding ?? rejected;
   return h("p.lock-line", answer && !trouble ? h("strong", `The network answered at ${clock(at)} UTC. Press "Send again" for each of these.`) : "The network has not answered lately.",
@@ -217,6 +223,8 @@ export const sections = {
     h("span.spacer"), h("span", `${info.caller} may ${info.rights.join(", ")}`)],
   funding: ({ funding }, info) => funding && section("To fund before the next cut-off", funding, f => [
     h("p", `The next cut-off is at ${moment(f.cutoff)}.`), needs(f.needs, info), f.later && [h("h3", "On later days"), needs(f.later, info)]]),
+  credit: ({ credit }, info) => (credit?.answer?.lending || credit?.answer?.borrowing) && section("Automatic credit", credit, a => [
+    creditLines(a.lending, "Borrower", "Lent", info), creditLines(a.borrowing, "Lender", "Borrowed", info)]),
   failing: ({ funding }, info) => funding && section("Failing or at risk", funding, f => statuses(f.atRisk, f.moreAtRisk && "funding", "No open trade is failing.", info)),
   held: ({ funding }, info) => funding && section("Held", funding, f => statuses(f.held, f.moreHeld && "funding", "No trade is held.", info)),
   unmatched: ({ unmatched }, info) => unmatched && section("Unmatched", unmatched, a => statuses(a.sides, a.more && "unmatched", "No side of yours is unmatched.", info)),

@@ -47,6 +47,8 @@ const (
 	GatewayServiceListCancellationRequestsProcedure = "/korvane.gateway.v1.GatewayService/ListCancellationRequests"
 	// GatewayServiceGetFundingProcedure is the procedure name of the GatewayService's GetFunding RPC.
 	GatewayServiceGetFundingProcedure = "/korvane.gateway.v1.GatewayService/GetFunding"
+	// GatewayServiceGetCreditProcedure is the procedure name of the GatewayService's GetCredit RPC.
+	GatewayServiceGetCreditProcedure = "/korvane.gateway.v1.GatewayService/GetCredit"
 	// GatewayServiceGetPositionsProcedure is the procedure name of the GatewayService's GetPositions
 	// RPC.
 	GatewayServiceGetPositionsProcedure = "/korvane.gateway.v1.GatewayService/GetPositions"
@@ -153,6 +155,14 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("GetFunding"),
 			Procedure:        GatewayServiceGetFundingProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	gatewayServiceGetCreditSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           v1.File_korvane_gateway_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("GetCredit"),
+			Procedure:        GatewayServiceGetCreditProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -276,6 +286,8 @@ type GatewayServiceClient interface {
 	ListCancellationRequests(context.Context, *v1.ListCancellationRequestsRequest) (*v1.ListCancellationRequestsResponse, error)
 	// Says what to fund before the next cut-off, and which trades are held, failing or at risk.
 	GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error)
+	// Says what automatic credit has lent and borrowed, and what is left. It does not ask the network.
+	GetCredit(context.Context, *v1.GetCreditRequest) (*v1.GetCreditResponse, error)
 	// Gives the holdings on both ledgers, as of one cycle.
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
 	// Gives the next page of what the cycles have done with the firm's trades, with no gap or repeat.
@@ -330,6 +342,8 @@ type GatewayServiceHandler interface {
 	ListCancellationRequests(context.Context, *v1.ListCancellationRequestsRequest) (*v1.ListCancellationRequestsResponse, error)
 	// Says what to fund before the next cut-off, and which trades are held, failing or at risk.
 	GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error)
+	// Says what automatic credit has lent and borrowed, and what is left. It does not ask the network.
+	GetCredit(context.Context, *v1.GetCreditRequest) (*v1.GetCreditResponse, error)
 	// Gives the holdings on both ledgers, as of one cycle.
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
 	// Gives the next page of what the cycles have done with the firm's trades, with no gap or repeat.
@@ -371,6 +385,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceListSidesSpec(), Handler: adapter.listSides},
 		connect.Method{Spec: gatewayServiceListCancellationRequestsSpec(), Handler: adapter.listCancellationRequests},
 		connect.Method{Spec: gatewayServiceGetFundingSpec(), Handler: adapter.getFunding},
+		connect.Method{Spec: gatewayServiceGetCreditSpec(), Handler: adapter.getCredit},
 		connect.Method{Spec: gatewayServiceGetPositionsSpec(), Handler: adapter.getPositions},
 		connect.Method{Spec: gatewayServiceListOutcomesSpec(), Handler: adapter.listOutcomes},
 		connect.Method{Spec: gatewayServiceReadFeedSpec(), Handler: adapter.readFeed},
@@ -427,6 +442,10 @@ func (UnimplementedGatewayServiceHandler) ListCancellationRequests(context.Conte
 
 func (UnimplementedGatewayServiceHandler) GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.GetFunding is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) GetCredit(context.Context, *v1.GetCreditRequest) (*v1.GetCreditResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.gateway.v1.GatewayService.GetCredit is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error) {
@@ -556,6 +575,14 @@ func (c *gatewayServiceClient) ListCancellationRequests(ctx context.Context, req
 func (c *gatewayServiceClient) GetFunding(ctx context.Context, req *v1.GetFundingRequest) (*v1.GetFundingResponse, error) {
 	var res v1.GetFundingResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceGetFundingSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) GetCredit(ctx context.Context, req *v1.GetCreditRequest) (*v1.GetCreditResponse, error) {
+	var res v1.GetCreditResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceGetCreditSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -773,6 +800,18 @@ func (h gatewayServiceHandler) getFunding(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.GetFunding(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) getCredit(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetCreditRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetCredit(ctx, &req)
 	if err != nil {
 		return err
 	}
