@@ -156,7 +156,7 @@ var percentage = regexp.MustCompile(`^\+?(\d{0,9})(?:[.,](\d+))? ?%?$`)
 
 // ParsePercent reads a percentage such as 2.5, 2,5 or 2.5%, and drops what is beyond six decimal places.
 func ParsePercent(text string) (uint64, error) {
-	parts := percentage.FindStringSubmatch(textfile.Expand(text, true))
+	parts := percentage.FindStringSubmatch(text)
 	if parts == nil || parts[1]+parts[2] == "" {
 		return 0, fmt.Errorf("%.40q is no percentage such as 99.25 or 2.5%%", text)
 	}
