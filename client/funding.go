@@ -33,6 +33,8 @@ type Funding struct {
 	Needs []Need
 	// Later has each later settlement date on which the member has obligations, in order.
 	Later []LaterDay
+	// Positions has all that the member held at that moment, also of the assets that nothing moves.
+	Positions Portfolio
 
 	handle   *Handle
 	progress func(int)
@@ -146,6 +148,7 @@ func (f *Funding) take(sums *pb.GetFundingResponse, held Portfolio) {
 	for _, p := range slices.Concat(held.Cash.Positions, held.Bonds.Positions) {
 		holds[p.Asset] = p.Available + p.Locked - p.Reserved
 	}
+	f.Positions = held
 	f.OnHold = int(sums.OnHold)
 	f.overtaken = sums.Overtaken
 	f.early = map[protocol.Date]uint64{}

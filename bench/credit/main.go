@@ -37,9 +37,9 @@ import (
 
 var (
 	program = flag.String("korvane", "./korvane", "the `program` to measure")
-	cycle   = flag.Duration("cycle", 50*time.Second, "the length to which the workload's cycles are stretched")
+	cycle   = flag.Duration("cycle", 30*time.Second, "the length to which the workload's cycles are stretched")
 	lead    = flag.Duration("lead", 10*time.Second, "how long before the cut-off borrowers ask")
-	late    = flag.Float64("late", 3.3, "the `percent` of each cycle's trades that come after that, as in an even flow with cycles of five minutes")
+	late    = flag.Float64("late", 3.3, "the `percent` of each cycle's trades that come after they have asked, as in an even flow with cycles of five minutes")
 	cycles  = flag.Int("cycles", 0, "play only so many cycles, unless it is 0")
 	limit   = flag.Uint64("limit", 1<<50, "each borrower's limit, in `cents`; with 0 nobody borrows")
 	haircut = flag.Uint64("haircut", 10, "in `percent`")
@@ -111,7 +111,7 @@ func run(ctx context.Context) (err error) {
 	return err
 }
 
-// stretch spreads each cycle's trades evenly before the borrowers ask, but for the late ones, which it spreads evenly after that.
+// stretch spreads each cycle's trades evenly before the borrowers ask, but for the late ones, which it spreads over the last half of the lead.
 func (m *market) stretch() {
 	length, asks, played := float64(cycle.Milliseconds()), float64((*cycle - *lead).Milliseconds()), 0
 	for played < len(m.Trades) && (*cycles == 0 || m.cycles < *cycles) {
@@ -126,7 +126,7 @@ func (m *market) stretch() {
 		for i := range rows {
 			at := asks * float64(i) / early
 			if float64(i) > early {
-				at = asks + (length-asks)*(float64(i)-early)/(float64(len(rows))-early)
+				at = length - (length-asks)/2*(float64(len(rows)-i))/(float64(len(rows))-early)
 			}
 			rows[i].AtMs = float64(m.cycles)*length + at
 			m.value += float64(rows[i].Cash)

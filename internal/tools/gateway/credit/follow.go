@@ -205,3 +205,16 @@ func (d *desk) noteEnd(tx *store.Tx, net *protocol.Network, l store.Loan) {
 		tx.Log("the gateway", "stopped-credit", referenceOf(d.role, l), why)
 	}
 }
+
+// trades reads what is saved under some loans' identities.
+func (d *desk) trades(ctx context.Context, loans []store.Loan) ([]client.Trade, error) {
+	ids := make([]protocol.Identity, len(loans))
+	for i, l := range loans {
+		ids[i] = d.side(l).Identity
+	}
+	trades, err := d.Firm.Trades(ctx, ids...)
+	if i := slices.IndexFunc(trades, func(t client.Trade) bool { return t.State == "" && !t.Reason.Dated() }); err == nil && i >= 0 {
+		err = &client.RefusedError{Reason: trades[i].Reason}
+	}
+	return trades, err
+}

@@ -39,7 +39,6 @@ type Network interface {
 	OpenTrades(context.Context, client.OpenQuery) iter.Seq2[client.Outcome, error]
 	Events(context.Context, client.EventQuery) (client.EventPage, error)
 	Funding(context.Context, func(int)) (*client.Funding, error)
-	Positions(context.Context, client.Query) (client.Portfolio, error)
 }
 
 // A Loop lends and borrows for one firm. Any number may run on one folder.
@@ -125,17 +124,4 @@ func (d *desk) unsent(tx *store.Tx, t term, line store.Line, loans []store.Loan)
 		e := tx.Entry(referenceOf(d.role, l))
 		return e != nil && e.Outcome != store.Unknown
 	})
-}
-
-// trades reads what is saved under some loans' identities.
-func (d *desk) trades(ctx context.Context, loans []store.Loan) ([]client.Trade, error) {
-	ids := make([]protocol.Identity, len(loans))
-	for i, l := range loans {
-		ids[i] = d.side(l).Identity
-	}
-	trades, err := d.Firm.Trades(ctx, ids...)
-	if i := slices.IndexFunc(trades, func(t client.Trade) bool { return t.State == "" && !t.Reason.Dated() }); err == nil && i >= 0 {
-		err = &client.RefusedError{Reason: trades[i].Reason}
-	}
-	return trades, err
 }

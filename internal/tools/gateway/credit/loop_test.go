@@ -123,10 +123,6 @@ func (w *world) LastCommitted(context.Context) (uint64, error) { return w.commit
 
 func (w *world) Funding(context.Context, func(int)) (*client.Funding, error) { return &w.funding, nil }
 
-func (w *world) Positions(context.Context, client.Query) (client.Portfolio, error) {
-	return client.Portfolio{Bonds: client.Holdings{Positions: []client.Position{{Asset: bond, Available: 5000}}}}, nil
-}
-
 func (w *world) Trades(_ context.Context, ids ...protocol.Identity) (all []client.Trade, _ error) {
 	for _, id := range ids {
 		t, saved := w.trades[id.TradeID]
@@ -290,36 +286,33 @@ func TestAFolderCountsTheLoansThatItHasForgotten(t *testing.T) {
 
 func TestGatewaysBorrowAShortfallOnce(t *testing.T) {
 	w := newWorld(t, "Ada", store.Borrower, "Bank")
-	lacks := func(in, out int64) {
-		w.funding.Needs = []client.Need{{Asset: protocol.CashName, In: big.NewInt(in), Out: big.NewInt(out), Short: big.NewInt(out - in)}}
-	}
+	w.funding.Needs = []client.Need{{Asset: protocol.CashName, In: new(big.Int), Out: big.NewInt(180_00), Short: big.NewInt(180_00)}}
+	w.funding.Positions.Bonds.Positions = []client.Position{{Asset: bond, Available: 5000}}
 	var b *borrower
-	look := func(left time.Duration) {
+	look := func(left time.Duration, dies bool) {
 		w.now = w.net.Cutoff(2).Add(-left)
 		var racing sync.WaitGroup
 		for range 3 {
 			own := w.loop().borrower()
 			b = own
+			own.Gateway.(*process).dies = dies
 			racing.Go(func() {
 				err := own.count(t.Context())
-				if _, failure := own.turn(t.Context()); errors.Join(err, failure) != nil {
+				if _, failure := own.turn(t.Context()); err != nil || (failure != nil) != dies {
 					t.Error(err, failure)
 				}
 			})
 		}
 		racing.Wait()
 	}
-	lacks(0, 180_00)
-	look(11 * time.Second)
+	look(11*time.Second, false)
 	w.stands(&b.desk, 0, 0, 1000_00, "", 0)
-	look(10 * time.Second)
+	look(10*time.Second, true)
+	w.stands(&b.desk, 0, 189_00, 811_00, "", 0)
+	look(9*time.Second, false)
 	w.stands(&b.desk, 0, 189_00, 811_00, "", 1)
-	look(3 * time.Second) // It is unmatched, so the shortfall still shows.
+	look(3*time.Second, false) // It is unmatched, so the shortfall still shows.
 	w.stands(&b.desk, 0, 189_00, 811_00, "", 1)
-	w.legs("credit-2-1", client.Pending, client.Pending)
-	lacks(189_00, 279_00)
-	look(3 * time.Second)
-	w.stands(&b.desk, 0, 279_00, 721_00, "", 2)
 }
 
 func TestAGatewayWithoutCreditAsksAndWritesNothing(t *testing.T) {

@@ -48,11 +48,8 @@ func (b *book) purchases() uint64 {
 	return out
 }
 
-// need is what to borrow. Only a cycle's first loans have the margin.
+// need is what to borrow.
 func (b *book) need() uint64 {
-	if b.has(b.loans) != nil {
-		return b.cash.short
-	}
 	return minus(plus(b.cash.short, b.purchases()/marginPart), b.cash.end())
 }
 
@@ -89,7 +86,7 @@ func (b *book) pledges() []pledge {
 
 // plan returns the loans to ask for. If they do not cover the shortfall, it says what is lacking and why.
 func (b *book) plan() (loans []store.Loan, lacking uint64, why string) {
-	need, left, earlier := b.need(), minus(b.line.Limit, total(b.loans)), len(b.has(b.loans))
+	need, left := b.need(), minus(b.line.Limit, total(b.loans))
 	why = noCollateral
 	if left < need {
 		why = overLimit
@@ -99,7 +96,7 @@ func (b *book) plan() (loans []store.Loan, lacking uint64, why string) {
 		if wanted == 0 {
 			break
 		}
-		if earlier+len(loans) == MaxLoans {
+		if len(loans) == MaxLoans {
 			why = tooMany
 			break
 		}
@@ -108,7 +105,7 @@ func (b *book) plan() (loans []store.Loan, lacking uint64, why string) {
 		if !fairValue(cash, p.value.of(units)) {
 			continue
 		}
-		loans = append(loans, b.loan(b.line.Party, fmt.Sprintf("%s%d-%d", IDPrefix, b.cycle, earlier+len(loans)+1), p.isin, units, cash))
+		loans = append(loans, b.loan(b.line.Party, fmt.Sprintf("%s%d-%d", IDPrefix, b.cycle, len(loans)+1), p.isin, units, cash))
 		need = minus(need, cash)
 		left -= cash
 	}

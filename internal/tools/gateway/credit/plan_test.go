@@ -28,7 +28,6 @@ func ninety(isin string) valuation {
 
 func TestWhatABorrowerAsksFor(t *testing.T) {
 	old := store.Loan{Cutoff: noon.Add(-5 * time.Minute), Closes: noon, ISIN: "A", Quantity: 10, Cash: 900, Repay: 900, State: store.Lent}
-	matched := seventh.loan("Bank", "credit-7-1", "A", 10, 900)
 	type bonds = map[string]flow
 	for _, c := range []struct {
 		name  string
@@ -49,8 +48,6 @@ func TestWhatABorrowerAsksFor(t *testing.T) {
 		{"a roll of what a deposit leaves", 1800, []store.Loan{old}, flow{holds: 720, out: 900, short: 180}, bonds{"A": {in: 10}}, "1: 2 A for 180"},
 		{"a repayment", 1800, []store.Loan{old}, flow{holds: 900, out: 900}, bonds{"A": {in: 10}}, ""},
 		{"no room to roll", 1000, []store.Loan{old}, flow{out: 900, short: 900}, bonds{"A": {in: 10}}, "OVER_LIMIT 900"},
-		{"a second look", 5000, []store.Loan{matched}, flow{in: 900, out: 1080, short: 180}, bonds{"A": {holds: 99, out: 10}}, "2: 2 A for 180"},
-		{"a second look adds no margin", 5000, []store.Loan{matched}, flow{in: 900, out: 900}, bonds{"A": {holds: 99, out: 10}}, ""},
 		{"sums at their bounds", math.MaxInt64, nil, flow{out: math.MaxInt64, short: math.MaxInt64}, bonds{"A": {holds: math.MaxInt64, in: math.MaxInt64}},
 			"1: 102481911520608621 A for 9223372036854775807"},
 	} {
