@@ -106,9 +106,9 @@ func TestAMemberThatIsShortBorrowsUntilItHasTheCash(t *testing.T) {
 	// The purchase is its own collateral, so it settles with the first loan.
 	purchase := c.buyOn(ada, "BUY", protocol.Terms{ISIN: bond, Quantity: 1000, Cash: 1000_00})
 	feed.until("a loan", func() bool { return feed.opened != nil })
-	statuses, err := c.as(ada).Status(t.Context(), purchase)
-	check(t, err)
+	var statuses []client.Status
 	await(t, "the purchase to settle", func() bool {
+		var err error
 		statuses, err = c.as(ada).Status(t.Context(), purchase)
 		return err == nil && statuses[0].Final()
 	})
@@ -138,10 +138,12 @@ func TestAMemberThatIsShortBorrowsUntilItHasTheCash(t *testing.T) {
 	await(t, "a side over the limit", func() bool { return strings.HasPrefix(lender.line().Note, "OVER_LIMIT") })
 	m.admin(cyd, "sums", "--cash", "1.00", "--face", "unlimited")
 	m.admin(cyd, "lend", ada, "--limit", "2000.00")
-	await(t, "a side that awaited approval to be cancelled", func() bool {
-		log := m.admin(cyd, "log")
-		return strings.Contains(log, "-lapsed") && strings.Contains(log, "cancelling") || strings.Contains(log, "cancelled")
+	var awaited []*gw.Record
+	await(t, "a side to await approval", func() bool {
+		awaited = call[gw.ListOpenResponse](lender, `{"outcome": "awaiting_approval"}`).Records
+		return awaited != nil
 	})
+	await(t, "it to be cancelled after its cut-off", func() bool { return lender.find(awaited[0].Instruction.Reference).Record.Result.Outcome == "cancelled" })
 	feed.read()
 	if last := feed.opened[len(feed.opened)-1]; last > lowered+1 {
 		t.Errorf("a loan opened in cycle %d, though the lender has had no room since %d", last, lowered)
