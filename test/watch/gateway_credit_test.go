@@ -150,9 +150,10 @@ func TestAMemberThatIsShortBorrowsUntilItHasTheCash(t *testing.T) {
 	}
 	owed := amount(c, feed.lent())
 	for _, g := range []gateway{lender, borrower} {
-		if line := g.line(); line.Limit != "2000.00" || line.Lent != owed || line.Overdue != owed {
-			t.Errorf("%s has %v, and the network %s", g.firm, line, owed)
-		}
+		await(t, g.firm+" to show "+owed+" as lent and overdue", func() bool {
+			line := g.line()
+			return line.Limit == "2000.00" && line.Lent == owed && line.Overdue == owed
+		})
 	}
 	t.Run("ThePages", func(t *testing.T) {
 		for other, g := range map[string]gateway{ada: lender, cyd: borrower} {

@@ -52,9 +52,9 @@ type valuation struct{ *big.Rat }
 // valueOf is zero for a bond that is not on the list, or that the network does not trade.
 func valueOf(net *protocol.Network, b store.Bond) valuation {
 	if asset, listed := net.Asset(b.ISIN); !listed || asset == protocol.Cash || net.Delisted(asset) {
-		return valuation{new(big.Rat)}
+		return valuation{Rat: new(big.Rat)}
 	}
-	return valuation{new(big.Rat).SetFrac(product(net.FaceValue(b.ISIN), b.Price, whole-b.Haircut), product(whole, whole))}
+	return valuation{Rat: new(big.Rat).SetFrac(product(net.FaceValue(b.ISIN), b.Price, whole-b.Haircut), product(whole, whole))}
 }
 
 // of rounds down.

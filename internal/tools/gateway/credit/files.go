@@ -181,7 +181,8 @@ func ParseLine(member, limit string, currency protocol.Currency) (store.Line, er
 	if parts == nil {
 		return line, bad
 	}
-	digits, group, point, fraction := strings.ReplaceAll(parts[1], cmp.Or(parts[2], " "), ""), parts[2], parts[3], parts[4]
+	group, point, fraction := parts[2], parts[3], parts[4]
+	digits := strings.ReplaceAll(parts[1], cmp.Or(group, " "), "")
 	if strings.Trim(digits+fraction, "0") == "" {
 		return line, nil
 	}
@@ -189,10 +190,10 @@ func ParseLine(member, limit string, currency protocol.Currency) (store.Line, er
 	if point == "" && currency.MinorDigits > 0 || point != "" && point == group || group == "" && len(fraction) == 3 && len(digits) <= 3 && point == "," {
 		return line, bad
 	}
-	var err error
-	line.Limit, err = currency.Parse(strings.TrimSuffix(digits+"."+fraction, "."))
+	amount, err := currency.Parse(strings.TrimSuffix(digits+"."+fraction, "."))
 	if err != nil {
 		return line, bad
 	}
+	line.Limit = amount
 	return line, nil
 }

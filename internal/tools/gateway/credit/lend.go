@@ -91,7 +91,8 @@ func (l *lender) answer(ctx context.Context, offers map[string][]offer) error {
 // admit records the loans that one borrower may have, and returns all that are to be sent for it.
 func (l *lender) admit(tx *store.Tx, net *protocol.Network, t term, party string, offers []offer) []store.Loan {
 	line, loans := tx.Line(l.role, party), tx.LoansWith(l.role, party)
-	send, left, made := l.unsent(tx, t, line, loans), minus(line.Limit, total(loans)), len(t.has(loans))
+	send := l.unsent(tx, t, line, loans)
+	left, made := minus(line.Limit, total(loans)), len(t.has(loans))
 	known := make(map[protocol.Identity]bool, len(loans))
 	for _, loan := range loans {
 		known[protocol.Identity{TradeDate: loan.Date, Buyer: l.Firm.Name(), Seller: party, TradeID: loan.ID}] = true
