@@ -13,7 +13,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// RunCredit lends and borrows until ctx ends. [Gateway.Serve] calls it.
+// RunCredit lends and borrows for the firm itself, and for none of its accounts, until ctx ends. [Gateway.Serve] calls it.
 func (g *Gateway) RunCredit(ctx context.Context) {
 	loop := credit.Loop{Gateway: creditDesk{g: g}, Firm: creditReads{Handle: g.firm, client: g.client}, Store: g.store, Timeout: g.timeout, Now: g.now, Log: g.log}
 	loop.Run(ctx)

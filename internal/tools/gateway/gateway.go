@@ -165,6 +165,7 @@ func (g *Gateway) watch(ctx context.Context) {
 			g.probe(ctx)
 		}
 	})
+	probing.Go(func() { g.RunCredit(ctx) })
 	g.watchAccounts(ctx)
 }
 
@@ -183,7 +184,6 @@ func (g *Gateway) keepUp(ctx context.Context) {
 		}
 	})
 	probing.Go(func() { g.retry(ctx) })
-	probing.Go(func() { g.RunCredit(ctx) })
 	var after uint64
 	var reconciled time.Time
 	for idle.For(ctx, probeInterval) == nil {
