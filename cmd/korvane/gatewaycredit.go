@@ -121,7 +121,9 @@ func (f *creditFlags) change(cmd *cobra.Command, args []string, currency protoco
 		c.Lead = &f.lead
 	}
 	if given("limits") {
-		c.Lines, err = readList(f.limits, func(name string, file io.Reader) ([]store.Line, error) { return credit.ReadLimits(name, file, currency) })
+		c.Lines, err = readList(f.limits, func(name string, file io.Reader) ([]store.Line, error) {
+			return credit.ReadLimits(name, file, currency)
+		})
 	}
 	if given("collateral") && err == nil {
 		c.Bonds, err = readList(f.collateral, credit.ReadBonds)

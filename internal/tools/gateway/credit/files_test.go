@@ -14,7 +14,7 @@ func TestListsOfBondsAsPeopleSaveThem(t *testing.T) {
 		"isin,price,haircut\nX,99.125,2.5\n": clean,
 		"\ufeffEligible bonds\r\n\r\nHaircut (%);Name;ISIN;Price %\r\n2,5;Ten years;X;99,125\r\n;;;\r\n": clean,
 		"isin\tprice\thaircut\n xs0000000009 \t99.125%\t2.50 %":                                          clean,
-		"isin,price,haircut\nX,\"99,125\",2.5\nX,99.1250,2.5000000001\n":                              clean,
+		"isin,price,haircut\nX,\"99,125\",2.5\nX,99.1250,2.5000000001\n":                                 clean,
 		"isin,price,haircut\nX,99.125,0.5%\n":                                                            "500000}",
 		"isin,price,haircut\nX,99.125,0\n":                                                               " 0}",
 		"isin,price,haircut\nX,99.125,0.025\n":                                                           "each haircut is so small",
