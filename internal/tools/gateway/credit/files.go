@@ -181,7 +181,9 @@ func ParseLine(member, limit string, currency protocol.Currency) (store.Line, er
 	if parts == nil {
 		return line, bad
 	}
-	group, point, fraction := parts[2], parts[3], parts[4]
+	group := parts[2]
+	point := parts[3]
+	fraction := parts[4]
 	digits := strings.ReplaceAll(parts[1], cmp.Or(group, " "), "")
 	if strings.Trim(digits+fraction, "0") == "" {
 		return line, nil
