@@ -26,6 +26,8 @@ const (
 	knotRows     = 1 << 20
 	knotFactor   = 4
 	mostKnotRows = 1 << 23
+	// A security is looked at in every whole fit if it has a part in largeKnotPart of the book.
+	largeKnotPart = 16
 	// No knot is untied if members lack a part in dryPart of the book's value in cash.
 	dryPart = 50
 )
@@ -42,10 +44,14 @@ func (f *fitting) isTied(o *Obligation) bool {
 	return int(o.Security) < len(f.tied) && f.tied[o.Security] && o.Quantity > 0
 }
 
+func (f *fitting) isLarge(id protocol.Asset) bool {
+	return f.assets[id].deliveries > f.length/largeKnotPart
+}
+
 // untie chooses afresh in the knots that have some short or risen accounts, given how many obligations are new.
 // It returns the accounts that are then short. What it leaves out is aside.
 func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillShort []shortAccount) {
-	knots := f.findKnots(short, risen, min(mostKnotRows, knotRows+knotFactor*fresh))
+	knots := f.findKnots(short, risen, fresh)
 	if len(knots) == 0 {
 		return short
 	}
@@ -96,7 +102,7 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 }
 
 // findKnots returns the knots among the securities of some accounts, the largest first. If they have too many deliveries, the largest are left to the peel.
-func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (knots []knot) {
+func (f *fitting) findKnots(short []shortAccount, risen []uint32, fresh int) (knots []knot) {
 	if !f.unties() {
 		return nil
 	}
@@ -120,6 +126,12 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 	for _, number := range risen {
 		suspect(f.assetAt(number))
 	}
+	// A lack of cash can unravel a knot in which nobody lacks securities. It matters only in a large one.
+	for id := 0; fresh == f.length && id < len(f.assets); id++ {
+		if f.isLarge(protocol.Asset(id)) {
+			suspect(protocol.Asset(id))
+		}
+	}
 	parallel.GuardedStretches(len(knots), 16, func(start, end int) {
 		for i := start; i < end; i++ {
 			knots[i].held = f.heldIfKnot(knots[i].id)
@@ -133,6 +145,7 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, room int) (kno
 	slices.SortFunc(knots, func(a, b knot) int {
 		return cmp.Or(cmp.Compare(f.assets[b.id].deliveries, f.assets[a.id].deliveries), cmp.Compare(a.id, b.id))
 	})
+	room := min(mostKnotRows, knotRows+knotFactor*fresh)
 	for i, k := range slices.Backward(knots) {
 		room -= f.assets[k.id].deliveries
 		if room < 0 {

@@ -125,7 +125,7 @@ func TestNoKnotIsUntiedWhereMembersLackMuchCash(t *testing.T) {
 		m := ringMarket(rand.New(rand.NewPCG(1, 0)), 1, 2000, 200, 8, 10, cashPercent)
 		f := newFitting(m.open(Limits{}).large, deepRequest(m, true))
 		short, _ := f.stand()
-		if knots := f.findKnots(short, nil, knotRows); (len(knots) > 0) != (cashPercent > 0) {
+		if knots := f.findKnots(short, nil, f.length); (len(knots) > 0) != (cashPercent > 0) {
 			t.Errorf("with %d%% of the cash that is needed, %d knots are untied", cashPercent, len(knots))
 		}
 	}

@@ -43,8 +43,11 @@ type peeler struct {
 	// overshot lists, from version 4, the accounts that have had to open a delivery of overshotPart times their lack. Older ones may be cheaper.
 	overshot []shortAccount
 	lastWork int
-	// cornered says, by member, that it was still short of cash when it had opened all but its tied purchases. It then opens those too.
+	// stuck lists the members that were still short of cash when they had opened all but their tied purchases.
+	// cornered says, by member, that trimming its knot did not mend that. It then opens those purchases too.
+	stuck    []shortAccount
 	cornered []bool
+	trims    int
 	// firm is how many of the oldest obligations an account opens only if it must, because a draft has chosen among them.
 	firm link
 	// rewound is nil except in a repair. It has the accounts that have begun again from their newest debits.
@@ -60,6 +63,7 @@ type peelWorker struct {
 	cash                  []Sum
 	touched               []uint32
 	becameShort, overshot []shortAccount
+	stuck                 []shortAccount
 	work                  int
 	// spared is by securities account: what a purse has taken from it in this half, of tied obligations.
 	spared map[uint32]int64
@@ -126,6 +130,9 @@ func (p *peeler) peel(short []shortAccount) {
 	// Once the book is known to go whole to the search, the rest of the peel would make no difference.
 	for look := p.steps; p.active[delivery]|p.active[payment] != 0; {
 		p.round()
+		if p.active[delivery]|p.active[payment] == 0 {
+			p.freeTheStuck()
+		}
 		if p.priceable() && !p.WithoutSearch && p.steps > look+int64(p.length/8) {
 			look = p.steps
 			if p.overrun() {
@@ -200,6 +207,8 @@ func (p *peeler) passOn(side, number int) {
 	w.becameShort = w.becameShort[:0]
 	p.overshot = append(p.overshot, w.overshot...)
 	w.overshot = w.overshot[:0]
+	p.stuck = append(p.stuck, w.stuck...)
+	w.stuck = w.stuck[:0]
 	for _, member := range w.touched {
 		level := &p.standings[member].level
 		wasShort := level.Negative()
@@ -332,10 +341,7 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 	}
 	for range turnDebits {
 		if own.next == 0 && own.level.Negative() && side == payment && p.tied != nil && !p.cornered[t.number] {
-			p.cornered[t.number] = true
-			t.target = 0
-			t.more = 0
-			own.next = p.find(t.name, t.number).newest
+			w.stuck = append(w.stuck, t.shortAccount)
 		}
 		if own.next == 0 {
 			return true
@@ -376,7 +382,7 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 // spares reports whether the buyer of a tied obligation that is kept can do without the securities, which a purse then counts as gone.
 func (p *peeler) spares(w *peelWorker, position uint32, o *Obligation) bool {
 	number := p.assets[o.Security].number(o.Buyer)
-	if !p.has(number, o.Quantity) || p.standings[number].level.Capped()-o.Quantity < w.spared[number] || p.out.hasShared(position) {
+	if p.isLarge(o.Security) || !p.has(number, o.Quantity) || p.standings[number].level.Capped()-o.Quantity < w.spared[number] || p.out.hasShared(position) {
 		return false
 	}
 	if w.spared == nil {

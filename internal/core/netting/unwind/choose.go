@@ -41,16 +41,16 @@ type lists struct{ starts, indexes []uint32 }
 
 func (l lists) of(node uint32) []uint32 { return l.indexes[l.starts[node]:l.starts[node+1]] }
 
-func listBy(stretches []stretch, nodes int, node func(*stretch) uint32) lists {
-	l := lists{starts: make([]uint32, nodes+2), indexes: make([]uint32, len(stretches))}
-	for i := range stretches {
-		l.starts[node(&stretches[i])+2]++
+func listBy[T any](items []T, nodes int, node func(*T) uint32) lists {
+	l := lists{starts: make([]uint32, nodes+2), indexes: make([]uint32, len(items))}
+	for i := range items {
+		l.starts[node(&items[i])+2]++
 	}
 	for n := 2; n < len(l.starts); n++ {
 		l.starts[n] += l.starts[n-1]
 	}
-	for i := range stretches {
-		next := &l.starts[node(&stretches[i])+1]
+	for i := range items {
+		next := &l.starts[node(&items[i])+1]
 		l.indexes[*next] = uint32(i)
 		*next++
 	}
