@@ -29,6 +29,8 @@ const (
 	pricedFactor = 10
 	// examinerQueues is how many accounts one core takes at a time.
 	examinerQueues = 64
+	// mostDesks is how many examiners' lists are kept from one round to the next.
+	mostDesks = 8
 )
 
 // exchange applies the two rules of fairness to the whole book. A carried obligation takes the place of a newer
@@ -41,6 +43,7 @@ const (
 //
 // An account that has spent its own steps is passed over. If it is still owed an exchange at the end, its member is a spender.
 func (r *waitingRoom) exchange() {
+	defer r.lendDesks()()
 	limit, ownShare := r.exchangeSteps()
 	reserve, claimPasses := r.newReserve(), 0
 	var passedOver []uint32
@@ -100,17 +103,33 @@ func (r *waitingRoom) sharedExchangeSteps() int64 {
 	return min(exchangeShare*int64(r.size)+exchangeSpare, r.partOf(cmp.Or(r.limits.Exchanges, maxExchangeSteps)))
 }
 
+// lendDesks lets the examiners pass their lists on, until the function that it returns is called. That would take too much memory in the largest books.
+func (r *waitingRoom) lendDesks() (takeBack func()) {
+	if r.length <= r.limits.Contested {
+		r.desks = make(chan desk, mostDesks)
+	}
+	return func() { r.desks = nil }
+}
+
 // examineAll shares some queues among the cores.
 func (r *waitingRoom) examineAll(queues []uint32, visit func(x *examiner, index uint32)) []finding {
 	length := min(examinerQueues, 1+len(queues)/examinerQueues) // The last rounds have few accounts, and those are busy.
 	findings := make([]finding, (len(queues)+length-1)/length)
 	parallel.GuardedEach(len(findings), func(part int) {
 		x := examiner{waitingRoom: r}
+		select {
+		case x.desk = <-r.desks:
+		default:
+		}
 		for _, index := range queues[part*length : min(len(queues), (part+1)*length)] {
 			r.heedStop()
 			visit(&x, index)
 		}
 		findings[part] = x.finding
+		select {
+		case r.desks <- x.desk:
+		default:
+		}
 	})
 	for _, found := range findings {
 		r.steps += found.work
@@ -206,17 +225,22 @@ func (f *finding) cost() int64 { return f.work + (4+maxWaits)*int64(len(f.pairs)
 type examiner struct {
 	*waitingRoom
 	finding
-	account       uint32
-	side          int
+	desk
+	account uint32
+	side    int
+	newer   int      // how many of the kept are newer than one that waits
+	recent  []uint32 // by a hash of its account: an obstacle's index, plus one
+	share   int
+	looked  int // at how many debits
+}
+
+// A desk has an examiner's lists. A dealer's are long, and growing them in each round took a fifth of its time.
+type desk struct {
 	waiting, kept []debit // newest first
-	newer         int     // how many of the kept are newer than one that waits
 	places        []place
 	positions     []uint32
 	outlooks      []outlook
 	sieve         bitmap
-	recent        []uint32 // by a hash of its account: an obstacle's index, plus one
-	share         int
-	looked        int // at how many debits
 }
 
 type debit struct {
@@ -278,16 +302,17 @@ func (x *examiner) examine(q *queue) (contested bool) {
 	if q.register == nil && x.touched != nil && x.busy(q.oldest) {
 		q.register = new(register)
 	}
-	if q.register != nil {
+	sifted := q.register != nil && x.touched != nil
+	if sifted {
 		x.gatherRegistered(q)
 	} else {
-		x.gather(q.oldest)
+		x.gather(q)
 	}
 	if len(x.waiting) == 0 {
 		return false
 	}
 	x.share = pairShare*(len(x.waiting)+len(x.kept)) + pairSpare
-	if q.register != nil {
+	if sifted {
 		x.share = max(x.share, pairShare*x.looked)
 	}
 	if x.Priced {
@@ -327,23 +352,32 @@ func (x *examiner) examine(q *queue) (contested bool) {
 	return true
 }
 
-// gather lists the debits back to a position that the account cannot cover, and the newer ones that are kept.
-func (x *examiner) gather(oldest uint32) {
-	x.waiting = x.waiting[:0]
-	x.kept = x.kept[:0]
+// gather lists the debits back to the oldest that has waited, if the account cannot cover them, and the newer ones that are kept.
+func (x *examiner) gather(q *queue) {
 	newest := x.standings[x.account].next
 	if x.searched {
 		newest = x.withNumber(x.account).newest
 	}
+	x.listChain(q, x.side, newest, maxDebits)
+	x.looked = len(x.positions)
+	x.work += int64(1 + x.looked)
+	x.listAll()
+}
+
+// listAll lists the debits at the examiner's positions. It reads a few at a time, so that their cache misses overlap.
+func (x *examiner) listAll() {
+	x.waiting = x.waiting[:0]
+	x.kept = x.kept[:0]
 	x.newer = 0
-	looked := 0
-	for next := newest; next > oldest && looked < maxDebits; looked++ {
-		packed := x.at(next - 1)
-		x.list(next-1, packed)
-		next = packed.older[x.side]
+	var packed [overlap]row
+	for positions := range slices.Chunk(x.positions, overlap) {
+		for i, position := range positions {
+			packed[i] = *x.at(position)
+		}
+		for i, position := range positions {
+			x.list(position, &packed[i])
+		}
 	}
-	x.looked = looked
-	x.work += int64(1 + looked)
 	x.kept = x.kept[:x.newer]
 }
 

@@ -1,6 +1,7 @@
 package netting
 
 import (
+	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
@@ -84,10 +85,11 @@ func (r *waitingRoom) listClaims() (positions []uint32) {
 func (x *examiner) findClaims(q *queue) {
 	room, before := x.standings[q.account].level, len(x.claims)
 	var o Obligation
-	for next := x.withNumber(q.account).newest; next > q.oldest; next = x.at(next - 1).older[delivery] {
-		x.work++
-		x.unpack(x.at(next-1), &o)
-		if position := next - 1; !x.out.has(position) {
+	x.listChain(q, delivery, x.withNumber(q.account).newest, math.MaxInt)
+	x.work += int64(len(x.positions))
+	for _, position := range x.positions {
+		x.unpack(x.at(position), &o)
+		if !x.out.has(position) {
 			room = room.Plus(o.Quantity)
 		} else if x.makesClaim(int(position), &o) && !x.aside.has(position) && !room.Less(search.SumOf(o.Quantity)) {
 			x.claims = append(x.claims, position)
@@ -101,9 +103,9 @@ func (p *claimPass) displacedBy(claimant *entry) (displaced []entry) {
 	if !p.out.has(claimant.position) || !p.covered(&claimant.transfers[payment]) {
 		return nil
 	}
-	p.moved = map[uint32]Sum{}
-	p.next = map[uint32]link{}
-	p.gone = map[uint32]bool{}
+	p.moved = emptied(p.moved)
+	p.next = emptied(p.next)
+	p.gone = emptied(p.gone)
 	p.yielding = p.yielding[:0]
 	p.move(claimant, 1)
 	for suspects := []uint32{claimant.transfers[delivery].from}; len(suspects) > 0; suspects = suspects[1:] {
@@ -121,6 +123,15 @@ func (p *claimPass) displacedBy(claimant *entry) (displaced []entry) {
 		}
 	}
 	return displaced
+}
+
+// emptied returns an empty map. It uses a small one again, but to clear one that has grown would take as long as its size each time.
+func emptied[V any](m map[uint32]V) map[uint32]V {
+	if m == nil || len(m) > 8 {
+		return map[uint32]V{}
+	}
+	clear(m)
+	return m
 }
 
 func (p *claimPass) move(e *entry, sign int64) {

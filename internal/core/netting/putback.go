@@ -38,6 +38,7 @@ type waitingRoom struct {
 	waitsLeft []int64 // by member
 	// changed lists the queues whose accounts may now have a debit that should take another's place.
 	changed []uint32
+	desks   chan desk // or nil
 }
 
 // A queue has the obligations that wait at one account. Most accounts are never credited
@@ -47,7 +48,7 @@ type queue struct {
 	latest  link  // the last of its arrivals
 	least   int64 // the smallest amount among all that wait
 	heap    []waiter
-	// register is kept only by a draft, and only for a busy account.
+	// register is kept only for a busy account. Outside a draft it has only positions.
 	register *register
 	// used counts the account's own steps that the exchanges have taken.
 	used int64

@@ -67,6 +67,29 @@ func (x *examiner) busy(oldest uint32) bool {
 	return count == registeredDebits
 }
 
+// listChain sets the examiner's positions to an account's debits from one back to the oldest that has waited, or to so many of those.
+// Outside a draft it keeps a long chain for the next time, since no debit is added meanwhile.
+func (x *examiner) listChain(q *queue, side int, next link, most int) {
+	x.positions = x.positions[:0]
+	if q.register != nil {
+		known := q.register.positions
+		first, _ := slices.BinarySearch(known, q.oldest)
+		if end, found := slices.BinarySearch(known, next-1); found && first <= end {
+			x.positions = append(x.positions, known[max(first, end+1-most):end+1]...)
+			slices.Reverse(x.positions)
+			next = x.at(x.positions[len(x.positions)-1]).older[side]
+		}
+	}
+	recalled := len(x.positions)
+	for ; next > q.oldest && len(x.positions) < most; next = x.at(next - 1).older[side] {
+		x.positions = append(x.positions, next-1)
+	}
+	if x.touched == nil && len(x.positions) >= recalled+registeredDebits {
+		q.register = &register{positions: slices.Clone(x.positions)}
+		slices.Reverse(q.register.positions)
+	}
+}
+
 // extend registers the debits that have come since the last look.
 func (x *examiner) extend(r *register) {
 	known := len(r.positions)
@@ -154,19 +177,7 @@ func (x *examiner) gatherRegistered(q *queue) {
 	}
 	x.looked = min(len(r.positions)-first, maxDebits-1)
 	x.work += int64(1 + x.looked/glancedDebits + len(r.classes) + len(x.positions))
-	x.waiting = x.waiting[:0]
-	x.kept = x.kept[:0]
-	x.newer = 0
-	var packed [overlap]row
-	for positions := range slices.Chunk(x.positions, overlap) {
-		for i, position := range positions {
-			packed[i] = *x.at(position)
-		}
-		for i, position := range positions {
-			x.list(position, &packed[i])
-		}
-	}
-	x.kept = x.kept[:x.newer]
+	x.listAll()
 }
 
 // sift makes the outlook of each class, from the debits at an index and after. It reports false if that would take too long.

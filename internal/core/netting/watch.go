@@ -102,6 +102,7 @@ func (d *draft) followUp() {
 
 // exchangeWhereChanged is exchange for a draft, within the same steps.
 func (d *draft) exchangeWhereChanged() {
+	defer d.lendDesks()()
 	limit, ownShare := d.exchangeSteps()
 	d.renewOwnSteps()
 	doubtful := map[uint32]bool{}
