@@ -41,6 +41,8 @@ type fitting struct {
 	// unwound has the deliveries that were left out there.
 	tied    []bool
 	unwound bitmap
+	// vast lists the knots that had too many deliveries for that, at the last look.
+	vast []protocol.Asset
 	// wastes is by asset, and counts only where that is tied (doubt.go).
 	wastes []int64
 	// deferred has each peel worker's list of cash, which is all zeros between peels. Fresh memory would be a sixth of a small repair.

@@ -26,6 +26,8 @@ const (
 	knotRows     = 1 << 20
 	knotFactor   = 4
 	mostKnotRows = 1 << 23
+	// Of the knots that are left to the peel, the largest mostVast are vast.
+	mostVast = 8
 	// A security is looked at in every whole fit if it has a part in largeKnotPart of the book.
 	largeKnotPart = 16
 	// No knot is untied if members lack a part in dryPart of the book's value in cash.
@@ -47,6 +49,8 @@ func (f *fitting) isTied(o *Obligation) bool {
 func (f *fitting) isLarge(id protocol.Asset) bool {
 	return f.assets[id].deliveries > f.length/largeKnotPart
 }
+
+func (f *fitting) isVast(id protocol.Asset) bool { return slices.Contains(f.vast, id) }
 
 // untie chooses afresh in the knots that have some short or risen accounts, given how many obligations are new.
 // It returns the accounts that are then short. What it leaves out is aside.
@@ -103,6 +107,7 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 
 // findKnots returns the knots among the securities of some accounts, the largest first. If they have too many deliveries, the largest are left to the peel.
 func (f *fitting) findKnots(short []shortAccount, risen []uint32, fresh int) (knots []knot) {
+	f.vast = nil
 	if !f.unties() {
 		return nil
 	}
@@ -149,6 +154,10 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, fresh int) (kn
 	for i, k := range slices.Backward(knots) {
 		room -= f.assets[k.id].deliveries
 		if room < 0 {
+			for _, k := range knots[:min(i+1, mostVast)] {
+				f.vast = append(f.vast, k.id)
+				f.searched = true // Their accounts' chains will not end with what is out.
+			}
 			return knots[i+1:]
 		}
 	}
