@@ -41,8 +41,8 @@ type fitting struct {
 	// unwound has the deliveries that were left out there.
 	tied    []bool
 	unwound bitmap
-	// vast lists the knots that had too many deliveries for that, at the last look.
-	vast []protocol.Asset
+	// measures has each vast knot as it was when it was last chosen in afresh (vast.go).
+	measures map[protocol.Asset]measure
 	// wastes is by asset, and counts only where that is tied (doubt.go).
 	wastes []int64
 	// deferred has each peel worker's list of cash, which is all zeros between peels. Fresh memory would be a sixth of a small repair.
@@ -59,7 +59,7 @@ type standing struct {
 }
 
 func newFitting(b largeBook, request Request) *fitting {
-	return &fitting{largeBook: b, Request: request, out: slices.Clone(b.struck), aside: slices.Clone(b.struck), spent: make([]bool, b.members())}
+	return &fitting{largeBook: b, Request: request, out: slices.Clone(b.struck), aside: slices.Clone(b.struck), spent: make([]bool, b.members()), measures: map[protocol.Asset]measure{}}
 }
 
 func (b largeBook) fit(request Request) Fit {

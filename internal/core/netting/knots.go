@@ -26,8 +26,6 @@ const (
 	knotRows     = 1 << 20
 	knotFactor   = 4
 	mostKnotRows = 1 << 23
-	// Of the knots that are left to the peel, the largest mostVast are vast.
-	mostVast = 8
 	// A security is looked at in every whole fit if it has a part in largeKnotPart of the book.
 	largeKnotPart = 16
 	// No knot is untied if members lack a part in dryPart of the book's value in cash.
@@ -37,9 +35,21 @@ const (
 // A knot is a security, and the choice that package unwind has made in it.
 type knot struct {
 	*unwind.Knot
-	id    protocol.Asset
-	held  []int64 // by the account's index
-	waste int64
+	id      protocol.Asset
+	held    []int64 // by the account's index
+	waste   int64
+	measure measure
+	// If the knot is sampled, held is what the accounts have with the sample left out. If that is added, the last choice stands beside it.
+	sampled, added bool
+	sample         []unwind.Delivery
+}
+
+// rowsOf returns how many deliveries package unwind is given.
+func (f *fitting) rowsOf(k *knot) int {
+	if k.sampled {
+		return len(k.sample)
+	}
+	return f.assets[k.id].deliveries
 }
 
 func (f *fitting) isTied(o *Obligation) bool {
@@ -50,8 +60,6 @@ func (f *fitting) isLarge(id protocol.Asset) bool {
 	return f.assets[id].deliveries > f.length/largeKnotPart
 }
 
-func (f *fitting) isVast(id protocol.Asset) bool { return slices.Contains(f.vast, id) }
-
 // untie chooses afresh in the knots that have some short or risen accounts, given how many obligations are new.
 // It returns the accounts that are then short. What it leaves out is aside.
 func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillShort []shortAccount) {
@@ -61,13 +69,28 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 	}
 	parallel.GuardedEach(len(knots), func(i int) {
 		f.heedStop()
-		knots[i].Knot = unwind.Untie(f.deliveriesIn(knots[i].id), knots[i].held)
-		knots[i].waste = wasteIn(knots[i].Deliveries, knots[i].held)
+		k := &knots[i]
+		if !k.sampled {
+			k.sample = f.deliveriesIn(k.id)
+		}
+		k.Knot = unwind.Untie(k.sample, k.held)
+		k.sample = nil
+		k.waste = wasteIn(k.Deliveries, k.held)
 	})
+	var afresh []protocol.Asset
+	for _, k := range knots {
+		if k.sampled && !k.added {
+			afresh = append(afresh, k.id)
+		}
+	}
+	f.putBackIn(afresh)
 	f.searched = true // The accounts' chains no longer end with what is out.
 	var e entry
 	for _, k := range knots {
 		f.tied[k.id] = true
+		if k.added {
+			k.waste = search.SumOf(k.waste).Plus(f.wastes[k.id]).Capped()
+		}
 		f.wastes[k.id] = k.waste
 		f.steps += k.Steps
 		security := &f.assets[k.id]
@@ -107,12 +130,12 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 
 // findKnots returns the knots among the securities of some accounts, the largest first. If they have too many deliveries, the largest are left to the peel.
 func (f *fitting) findKnots(short []shortAccount, risen []uint32, fresh int) (knots []knot) {
-	f.vast = nil
 	if !f.unties() {
 		return nil
 	}
 	if f.dry(f.Funds) {
 		clear(f.tied)
+		clear(f.measures)
 		return nil
 	}
 	seen := newBitmap(len(f.assets))
@@ -139,24 +162,31 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, fresh int) (kn
 	}
 	parallel.GuardedStretches(len(knots), 16, func(start, end int) {
 		for i := start; i < end; i++ {
-			knots[i].held = f.heldIfKnot(knots[i].id)
+			knots[i].held, knots[i].measure = f.heldIfKnot(knots[i].id)
 		}
 	})
 	for _, k := range knots {
 		f.steps += int64(len(f.assets[k.id].accounts))
 		f.tied[k.id] = false
+		if k.held == nil {
+			delete(f.measures, k.id)
+		}
 	}
 	knots = slices.DeleteFunc(knots, func(k knot) bool { return k.held == nil })
+	for i, k := range knots {
+		if k.measure.deliveries >= max(leastKnot, f.limits.Small/vastPart) {
+			f.sampleVast(&knots[i])
+		}
+	}
 	slices.SortFunc(knots, func(a, b knot) int {
-		return cmp.Or(cmp.Compare(f.assets[b.id].deliveries, f.assets[a.id].deliveries), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(f.rowsOf(&b), f.rowsOf(&a)), cmp.Compare(a.id, b.id))
 	})
 	room := min(mostKnotRows, knotRows+knotFactor*fresh)
 	for i, k := range slices.Backward(knots) {
-		room -= f.assets[k.id].deliveries
+		room -= f.rowsOf(&k)
 		if room < 0 {
-			for _, k := range knots[:min(i+1, mostVast)] {
-				f.vast = append(f.vast, k.id)
-				f.searched = true // Their accounts' chains will not end with what is out.
+			for _, k := range knots[:i+1] {
+				delete(f.measures, k.id)
 			}
 			return knots[i+1:]
 		}
@@ -189,7 +219,7 @@ func (as *accounts) assetAt(number uint32) protocol.Asset {
 }
 
 // heldIfKnot returns nil unless a security is a knot, and otherwise what each of its accounts holds, up to its sales.
-func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64) {
+func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64, size measure) {
 	security := &f.assets[id]
 	held = make([]int64, len(security.accounts))
 	var g unwind.Gauge
@@ -199,9 +229,9 @@ func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64) {
 		g.Add(held[index], a.outflow.Capped(), a.net.Capped())
 	}
 	if !g.IsKnot(f.tied[id]) {
-		return nil
+		return nil, size
 	}
-	return held
+	return held, measure{deliveries: security.deliveries, lack: g.Lack()}
 }
 
 // knotted reports whether so much of a small book is in knots that it had better be fitted as a large one.
@@ -222,7 +252,7 @@ func (b *smallBook) knotted(request Request) bool {
 				g.Add(min(a.Outflow, request.Funds.Of(a.Account)), a.Outflow, a.Net)
 			}
 		}
-		if sellers >= leastSellers && g.Lacks() && g.IsKnot(false) {
+		if sellers >= leastSellers && g.Lack() > 0 && g.IsKnot(false) {
 			count += deliveries
 		}
 	}

@@ -48,8 +48,6 @@ type peeler struct {
 	stuck    []shortAccount
 	cornered []bool
 	trims    int
-	// In a vast knot, an account first opens only what its buyers can do without. blunt has those for which that was not enough.
-	blunt bitmap
 	// firm is how many of the oldest obligations an account opens only if it must, because a draft has chosen among them.
 	firm link
 	// rewound is nil except in a repair. It has the accounts that have begun again from their newest debits.
@@ -83,9 +81,6 @@ type turn struct {
 
 func newPeeler(f *fitting) *peeler {
 	p := &peeler{fitting: f, lastWork: parallelRows, cornered: make([]bool, f.members())}
-	if len(f.vast) > 0 {
-		p.blunt = newBitmap(f.count)
-	}
 	p.workers[payment] = make([]peelWorker, purses)
 	p.workers[delivery] = make([]peelWorker, lanes)
 	for w := range p.workers[payment] {
@@ -344,13 +339,7 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 			own.next = sums.newest
 		}
 	}
-	picky := side == delivery && p.isVast(t.name.Asset()) && !p.blunt.hasShared(t.number)
 	for range turnDebits {
-		if own.next == 0 && own.level.Negative() && picky {
-			picky = false
-			p.blunt.addShared(t.number)
-			own.next = p.find(t.name, t.number).newest
-		}
 		if own.next == 0 && own.level.Negative() && side == payment && p.tied != nil && !p.cornered[t.number] {
 			w.stuck = append(w.stuck, t.shortAccount)
 		}
@@ -366,9 +355,6 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 		own.next = packed.older[side]
 		w.work++
 		p.unpack(packed, &o)
-		if picky && !p.has(p.assets[o.Security].number(o.Buyer), o.Quantity) {
-			continue
-		}
 		if side == payment && !p.cornered[t.number] && p.isTied(&o) && !p.spares(w, position, &o) || !p.out.addShared(position) {
 			continue
 		}

@@ -33,8 +33,8 @@ func (g *Gauge) Add(held, sales, net int64) {
 	g.lacking -= min(0, balance)
 }
 
-// Lacks reports whether any account is short.
-func (g *Gauge) Lacks() bool { return g.lacking > 0 }
+// Lack returns what the accounts that are short lack together.
+func (g *Gauge) Lack() int64 { return g.lacking }
 
 // IsKnot reports whether the security is one. It is told whether it was at the last look.
 func (g *Gauge) IsKnot(was bool) bool {

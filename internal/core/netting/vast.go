@@ -1,0 +1,191 @@
+package netting
+
+import (
+	"cmp"
+	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/core/netting/unwind"
+	"korvane.example/korvane/protocol"
+)
+
+// A new issue may have millions of deliveries, and to untie them all would take seconds in every repair. But a lack has short ways
+// out of such a vast knot, to the buyers who keep the bonds. So package unwind is given only a sample: each short account's newest
+// deliveries, and by preference those that their buyers can do without. The rest can settle whatever it chooses among those.
+
+const (
+	// A knot is vast if it has a part in vastPart of Limits.Small.
+	vastPart = 2
+	// A sample has at most a part in samplePart of its knot, and of mostKnotRows.
+	samplePart = 3
+	// An account gives up looking for deliveries that harm nobody once it has passed over samplePatience in a row.
+	samplePatience = 256
+	// A repair adds to the last choice in a vast knot, until that has grown, or its lack has changed, by a part in stalePart.
+	stalePart = 256
+)
+
+// A measure is how large a knot is, and what its accounts lack with nothing left out.
+type measure struct {
+	deliveries int
+	lack       int64
+}
+
+func (m measure) near(old measure) bool {
+	return m.deliveries-old.deliveries <= old.deliveries/stalePart && max(m.lack-old.lack, old.lack-m.lack) <= old.lack/stalePart
+}
+
+// sampleVast gives a vast knot its sample, if that is small enough. Otherwise the knot is left as it was.
+func (f *fitting) sampleVast(k *knot) {
+	security := &f.assets[k.id]
+	s := sampler{fitting: f, security: security, sellers: make([]sampled, len(security.accounts)), levels: make([]int64, len(security.accounts))}
+	old, measured := f.measures[k.id]
+	s.afresh = !measured || !k.measure.near(old)
+	for index := range s.sellers {
+		s.sellers[index].next = security.accounts[index].newest
+		s.levels[index] = k.held[index] + security.accounts[index].net.Capped()
+		if !s.afresh { // Funds beyond the sales make no difference, and could overflow.
+			number, beyond := security.numberAt(uint32(index)), f.Funds.Of(protocol.AccountOf(security.accounts[index].member, k.id))-k.held[index]
+			s.levels[index] = f.standings[number].level.Plus(-beyond).Capped()
+		}
+	}
+	if !s.draw(min(security.deliveries, mostKnotRows) / samplePart) {
+		delete(f.measures, k.id)
+		return
+	}
+	k.sampled = true
+	k.added = !s.afresh
+	for index := range s.sellers {
+		own := s.sellers[index].deliveries
+		slices.SortFunc(own, func(a, b unwind.Delivery) int { return cmp.Compare(b.Position, a.Position) })
+		k.sample = append(k.sample, own...)
+		k.held[index] = s.levels[index]
+	}
+	if s.afresh {
+		f.measures[k.id] = k.measure
+	}
+}
+
+// A sampler draws one sample, in waves. In each the short accounts look side by side, and all see the levels as they were before it.
+type sampler struct {
+	*fitting
+	security *asset
+	// afresh says that what is out counts as kept.
+	afresh  bool
+	sellers []sampled // by the account's index
+	levels  []int64   // the same, with the sample left out
+}
+
+// sampled is one account's part of a sample.
+type sampled struct {
+	deliveries []unwind.Delivery
+	next       link
+	// blunt says that it has begun again, and takes any delivery. harmless has those that it had taken by then, and has yet to pass.
+	blunt    bool
+	harmless []unwind.Delivery
+	// counted is how many of the deliveries are in the levels.
+	counted int
+	looks   int64
+}
+
+// draw reports whether so many deliveries are enough to leave no account short.
+func (s *sampler) draw(room int) bool {
+	var short, next []uint32
+	for index, level := range s.levels {
+		if level < 0 {
+			short = append(short, uint32(index))
+		}
+	}
+	for wave := 0; len(short) > 0; wave++ {
+		s.heedStop()
+		parallel.GuardedStretches(len(short), 1+len(short)/lanes, func(start, end int) {
+			for _, index := range short[start:end] {
+				s.take(index, wave == 0, room/len(short)+overlap)
+			}
+		})
+		for _, index := range short {
+			own := &s.sellers[index]
+			for _, d := range own.deliveries[own.counted:] {
+				s.levels[d.From] += d.Quantity
+				s.levels[d.To] -= d.Quantity
+				if s.levels[d.To] < 0 && s.levels[d.To] >= -d.Quantity {
+					next = append(next, d.To)
+				}
+			}
+			room -= len(own.deliveries) - own.counted
+			own.counted = len(own.deliveries)
+			s.steps += 1 + own.looks
+			own.looks = 0
+		}
+		if room < 0 {
+			return false
+		}
+		short = slices.DeleteFunc(sortedSet(append(short, next...)), func(index uint32) bool { return s.levels[index] >= 0 })
+		next = next[:0]
+	}
+	return true
+}
+
+// take has a short account add at most so many deliveries. In the first wave it takes more than it must, as in the peel.
+func (s *sampler) take(index uint32, first bool, most int) {
+	own, lack, more := &s.sellers[index], -s.levels[index], 0
+	if first {
+		lack += lack / marginDivisor
+		more = marginDebits
+	}
+	var o Obligation
+	for passed := 0; most > 0 && (lack > 0 || more > 0); own.looks++ {
+		if own.next == 0 || !own.blunt && passed > samplePatience {
+			if own.blunt || lack <= 0 {
+				return
+			}
+			own.blunt = true
+			own.harmless = own.deliveries
+			own.next = s.security.accounts[index].newest
+		}
+		position, packed := own.next-1, s.at(own.next-1)
+		own.next = packed.older[delivery]
+		s.unpack(packed, &o)
+		passed++
+		if len(own.harmless) > 0 && own.harmless[0].Position == position {
+			own.harmless = own.harmless[1:]
+			continue
+		}
+		buyer := s.security.index(o.Buyer)
+		if o.Quantity == 0 || s.struck.has(position) || !s.afresh && s.out.has(position) || !own.blunt && s.levels[buyer] < o.Quantity {
+			continue
+		}
+		own.deliveries = append(own.deliveries, unwind.Delivery{From: index, To: buyer, Quantity: o.Quantity, Cash: o.Cash, Position: position})
+		if lack <= 0 {
+			more--
+		}
+		lack -= o.Quantity
+		passed = 0
+		most--
+	}
+}
+
+// putBackIn puts back all that is out in some securities, but not what is struck.
+func (f *fitting) putBackIn(ids []protocol.Asset) {
+	if len(ids) == 0 {
+		return
+	}
+	parts := make([][]entry, f.out.stripes())
+	parallel.GuardedEach(len(parts), func(stripe int) {
+		var o Obligation
+		for _, position := range f.out.inStripe(nil, stripe, f.struck) {
+			f.unpack(f.at(position), &o)
+			if o.Quantity > 0 && slices.Contains(ids, o.Security) {
+				parts[stripe] = append(parts[stripe], entry{})
+				f.resolve(position, &o, &parts[stripe][len(parts[stripe])-1])
+			}
+		}
+	})
+	for _, entries := range parts {
+		for i := range entries {
+			f.putBack(&entries[i])
+			f.aside.remove(entries[i].position)
+			f.unwound.remove(entries[i].position)
+		}
+		f.steps += int64(len(entries))
+	}
+}
