@@ -80,7 +80,7 @@ func (f *fitting) contest() (complete bool) {
 		Funds:     level,
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
 		Steps:     f.searchSteps(),
-		Prompt:    f.pressed(),
+		Prompt:    f.paced(),
 		Crowded:   crowded,
 		Others:    f.size - count,
 		Purchases: purchases,

@@ -59,7 +59,7 @@ func (f *fitting) doubtful() bool {
 
 // betterWithoutKnots fits the book whole as version 3 does, and returns whichever fit loses less, with the steps of both.
 func (b Book) betterWithoutKnots(fit Fit, request Request) Fit {
-	request.Prompt = false
+	request.knotless = true
 	var other Fit
 	if b.small != nil {
 		other = b.small.fit(request)

@@ -54,11 +54,8 @@ func (r *waitingRoom) exchange() {
 		findings := r.examineAll(queues, func(x *examiner, index uint32) {
 			q, before := r.queues.at(index), x.cost()
 			q.changed = x.examine(q)
-			if onOwnSteps {
-				q.used += x.cost() - before
-			}
 			switch {
-			case q.used > ownShare*int64(x.looked+1):
+			case x.charge(q, x.cost()-before, onOwnSteps, ownShare):
 				q.changed = true // That keeps it off the list from now on.
 				x.spent = append(x.spent, index)
 			case q.changed:
@@ -90,13 +87,31 @@ func (r *waitingRoom) exchange() {
 	}
 }
 
+// charge counts the steps of an account's turn, and reports whether it has spent all that it has.
+func (x *examiner) charge(q *queue, steps int64, onOwnSteps bool, ownShare int64) (spent bool) {
+	if onOwnSteps {
+		q.used += steps
+	}
+	if q.stage != x.stage {
+		q.stage = x.stage
+		q.taken = 0
+	}
+	q.taken = uint32(min(int64(q.taken)+steps, math.MaxUint32))
+	return q.used > ownShare*int64(x.looked+1) || x.overtaxed(q)
+}
+
+// overtaxed reports whether an account has taken the most steps that any may.
+func (r *waitingRoom) overtaxed(q *queue) bool { return r.paced() && q.taken > pacedAccountSteps }
+
 // exchangeSteps returns the step at which the accounts' shared steps end, and how many each then has for each of its debits.
 func (r *waitingRoom) exchangeSteps() (limit, ownShare int64) {
 	limit = r.steps + r.sharedExchangeSteps()
 	if r.Priced && r.length <= r.limits.Contested {
-		return limit, r.partOf(pricedOwnShare)
+		ownShare = r.partOf(pricedOwnShare)
+	} else {
+		ownShare = min(exchangeShare, r.sharedExchangeSteps()/int64(max(1, r.size)))
 	}
-	return limit, min(exchangeShare, r.sharedExchangeSteps()/int64(max(1, r.size)))
+	return limit, r.within(ownShare, pacedOwnSteps/int64(max(1, r.size)))
 }
 
 func (r *waitingRoom) sharedExchangeSteps() int64 {
@@ -321,6 +336,7 @@ func (x *examiner) examine(q *queue) (contested bool) {
 	if x.Thrifty {
 		x.share = min(x.share, thriftyPairs)
 	}
+	x.share = int(x.within(int64(x.share), pacedPairs))
 	pairsBefore := len(x.pairs)
 	firstCarried := sort.Search(len(x.waiting), func(i int) bool { return int(x.waiting[i].position) < x.carried })
 	others, carried := x.waiting[:firstCarried], x.waiting[firstCarried:]

@@ -259,7 +259,9 @@ func (b *smallBook) knotted(request Request) bool {
 	return count >= max(leastKnotted, b.Len()/knottedPart)
 }
 
-func (r *Request) unties() bool { return r.Prompt && !r.WithoutSearch && r.Effort == search.Deep }
+func (r *Request) unties() bool {
+	return r.Prompt && !r.knotless && !r.WithoutSearch && r.Effort == search.Deep
+}
 
 // deliveriesIn lists a security's deliveries that are not struck, by seller. It follows many chains in step, so that their cache misses overlap.
 func (f *fitting) deliveriesIn(id protocol.Asset) []unwind.Delivery {

@@ -70,6 +70,8 @@ type Request struct {
 	Stop *atomic.Bool
 	// leisurely is set for a whole draft of version 4, for which no cut-off waits.
 	leisurely bool
+	// knotless is set for the second fit of doubt.go.
+	knotless bool
 }
 
 // Funds lists, for each asset, what accounts can pay. Each list is sorted by account, and has no negative amount.

@@ -365,7 +365,7 @@ func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
 			p.aside.addShared(position)
 		}
 		w.credit(o.Seller, -o.Cash)
-		if p.Prompt && t.more == 0 && side == delivery && own.level.Negative() && -own.level.Capped() < o.Quantity/overshotPart {
+		if p.Prompt && !p.knotless && t.more == 0 && side == delivery && own.level.Negative() && -own.level.Capped() < o.Quantity/overshotPart {
 			w.overshot = append(w.overshot, t.shortAccount)
 		}
 		if side == payment {

@@ -30,7 +30,7 @@ const (
 // A claimPass goes once through the claims, oldest first.
 type claimPass struct {
 	*waitingRoom
-	used  map[uint32]int64 // by seller
+	used  []int64 // by seller
 	spare int64
 
 	// These describe the claim at hand, which changes nothing until it stands.
@@ -45,9 +45,12 @@ func (r *waitingRoom) honourClaims(tooLate bool) (honoured bool) {
 	if !r.Fairer || r.claimsEnd() == 0 {
 		return false
 	}
-	p := claimPass{waitingRoom: r, used: map[uint32]int64{}, spare: claimSpare + int64(r.size)/4}
+	p := claimPass{waitingRoom: r, used: make([]int64, r.members()), spare: claimSpare + r.within(int64(r.size)/4, claimSpare)}
+	tooLate = tooLate || r.paced() && r.claimSteps > 4*pacedClaimSteps
+	claims := r.listClaims()
+	defer func(before int64) { r.claimSteps += r.steps - before + int64(len(claims)) }(r.steps)
 	var claimant entry
-	for _, position := range r.listClaims() {
+	for _, position := range claims {
 		r.heedStop()
 		r.load(position, &claimant)
 		displaced := p.displacedBy(&claimant)
@@ -161,7 +164,7 @@ func (p *claimPass) newestDebit(account uint32, claimant *entry) (position uint3
 func (p *claimPass) spend(seller uint32) bool {
 	p.steps++
 	switch {
-	case p.used[seller] < leastClaimSteps+claimShare*p.signed[seller]:
+	case p.used[seller] < leastClaimSteps+p.within(claimShare*p.signed[seller], pacedClaimSteps*p.signed[seller]/int64(p.length)):
 		p.used[seller]++
 	case p.spare > 0:
 		p.spare--

@@ -18,7 +18,7 @@ func (r *Request) heedStop() {
 }
 
 // A cut-off waits for a repair, and for a fit that has no draft to begin from. From version 4 those search less in a book of millions.
-// The exchanges keep all their steps, since with fewer they name honest dealers. journal/111-prompt-netting.md has the times.
+// journal/111-prompt-netting.md has the times.
 const (
 	// promptSearchSteps is when the search stops improving its choice, and promptContested the most obligations that it is given.
 	promptSearchSteps = 1 << 26
@@ -29,7 +29,7 @@ const (
 func (b largeBook) affordsFullSearch() bool { return b.length <= b.limits.Crowded/2 }
 
 // pressed reports whether the search is cut short because a cut-off may be waiting for it.
-func (f *fitting) pressed() bool { return f.Prompt && !f.leisurely && !f.affordsFullSearch() }
+func (f *fitting) pressed() bool { return f.paced() && !f.affordsFullSearch() }
 
 // mostContested returns how many opened obligations the search may be given.
 func (f *fitting) mostContested() int {
@@ -45,4 +45,37 @@ func (f *fitting) searchSteps() int64 {
 		return promptSearchSteps
 	}
 	return searchSteps
+}
+
+// A stage that has steps for each obligation takes minutes in a book of millions, most of it on one core. So in version 4 each also has a
+// fixed most, unless it is part of a whole draft. The most is divided by signatures or by debits, so that nobody can spend another's.
+// A member that is still owed something when its part is spent is named. journal/140-a-fixed-most-for-every-stage.md has the times.
+const (
+	// pacedPairs is how many pairs an account may weigh in one round of exchanges, and pacedAccountSteps its steps in all the rounds.
+	pacedPairs        = 1 << 21
+	pacedAccountSteps = 3 << 24
+	// pacedOwnSteps is divided among the accounts for when the shared steps have run out. pacedReserve is for members to draw on after that.
+	pacedOwnSteps = 1 << 26
+	pacedReserve  = 1 << 27
+	// pacedClaimSteps is divided among the sellers in each pass through the claims. No pass honours any once all have taken four times as many.
+	pacedClaimSteps = 1 << 21
+	// pacedWaits is the most that one member has of Limits.Waits.
+	pacedWaits = 1 << 22
+	// These are divided among the members with urgent obligations: the steps, the debits that are listed, and the obligations that make claims.
+	pacedUrgentSteps = 1 << 21
+	pacedSeats       = 1 << 21
+	pacedClaimants   = 1 << 18
+	// pacedTurnSteps is when the turns of rounds.go end.
+	pacedTurnSteps = 1 << 25
+)
+
+// paced reports whether those limits hold.
+func (r *Request) paced() bool { return r.Prompt && !r.leisurely }
+
+// within returns some steps, but no more than a most if that holds.
+func (r *Request) within(steps, most int64) int64 {
+	if r.paced() {
+		return min(steps, most)
+	}
+	return steps
 }

@@ -38,7 +38,11 @@ type waitingRoom struct {
 	waitsLeft []int64 // by member
 	// changed lists the queues whose accounts may now have a debit that should take another's place.
 	changed []uint32
-	desks   chan desk // or nil
+	// claimSteps is what the passes through the claims have taken, since the members' shares were dealt.
+	claimSteps int64
+	// stage numbers the repairs, and wraps around. A cycle has fewer than that takes.
+	stage uint8
+	desks chan desk // or nil
 }
 
 // A queue has the obligations that wait at one account. Most accounts are never credited
@@ -60,6 +64,9 @@ type queue struct {
 	credited bool
 	// mayClaim says that the next pass through the claims must look here.
 	mayClaim bool
+	// taken counts all the steps of the account's exchanges, in the fit or the repair that has this number.
+	stage uint8
+	taken uint32
 }
 
 type arrival struct {
@@ -87,10 +94,12 @@ func newWaitingRoom(f *fitting) *waitingRoom {
 
 // dealWaits gives the members their shares.
 func (r *waitingRoom) dealWaits() {
+	r.stage++
+	r.claimSteps = 0
 	r.spare = spareWaits
 	r.waitsLeft = nil
 	for _, signed := range r.signed {
-		r.waitsLeft = append(r.waitsLeft, leastMemberWaits+r.limits.Waits*signed/int64(r.length))
+		r.waitsLeft = append(r.waitsLeft, leastMemberWaits+r.within(r.limits.Waits*signed/int64(r.length), pacedWaits))
 	}
 }
 

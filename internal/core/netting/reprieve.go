@@ -13,10 +13,11 @@ type reserve struct {
 }
 
 func (r *waitingRoom) newReserve() *reserve {
-	if !r.Fairer || r.length <= r.limits.Contested {
+	fewOwnSteps := r.length > r.limits.Contested || r.paced() && r.size > pacedOwnSteps/pricedOwnShare
+	if !r.Fairer || !fewOwnSteps {
 		return &reserve{}
 	}
-	return &reserve{left: reserveFactor * r.sharedExchangeSteps(), drawn: make([]int64, r.members())}
+	return &reserve{left: r.within(reserveFactor*r.sharedExchangeSteps(), r.partOf(pacedReserve)), drawn: make([]int64, r.members())}
 }
 
 // reprieve gives new steps to those of some queues whose members can pay for them, and returns the others.
@@ -24,7 +25,7 @@ func (r *waitingRoom) reprieve(from *reserve, spent []uint32) (passedOver []uint
 	for _, index := range spent {
 		q := r.queues.at(index)
 		member := r.withNumber(q.account).member
-		if from.left == 0 || from.drawn[member] >= from.left {
+		if from.left == 0 || from.drawn[member] >= from.left || r.overtaxed(q) {
 			passedOver = append(passedOver, index)
 			continue
 		}

@@ -26,7 +26,7 @@ func (b Book) makeFair(fit Fit, request Request) Fit {
 		fit = b.favourOlder(fit, request, nil)
 	}
 	fit = b.favourUrgent(fit, request, false)
-	reordered, limit := fit.Reordered, fit.Steps+min(b.Budget(), request.partOf(maxTurnSteps))
+	reordered, limit := fit.Reordered, fit.Steps+request.within(min(b.Budget(), request.partOf(maxTurnSteps)), pacedTurnSteps)
 	for turn := 1; fit.Reordered; turn++ {
 		before := fit.Excluded
 		fit = b.favourOlder(fit, request, b.urgent)
@@ -47,6 +47,7 @@ func sameExclusions(a, b []Shortfall) bool {
 func (b Book) favourOlder(fit Fit, request Request, urgent []Urgency) Fit {
 	f := newFitting(b.asLarge().undrafted(), request)
 	f.searched = true
+	f.Thrifty = f.Thrifty || f.paced() && f.size > pacedOwnSteps/exchangeShare
 	f.urgent = newBitmap(f.length)
 	for _, u := range urgent {
 		f.urgent.add(u.Position)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
@@ -29,6 +30,7 @@ const (
 	listingSteps = 8
 	// glancesPerStep is how many obligations can be passed over for one step, if no level has to be looked up for them.
 	glancesPerStep = 16
+	waiterParts    = 8
 )
 
 // An Urgency says which parties have marked the obligation at a position as urgent.
@@ -139,7 +141,8 @@ type revision struct {
 	// levels has each account that has been looked at. All that have moved are among them.
 	levels map[protocol.Account]Sum
 	// waiters has each obligation that is out under an account that cannot cover it. It may be under its other account too.
-	waiters map[protocol.Account][]candidate
+	// It is divided by the accounts' glimpses, so that the cores can fill it, and is empty until the first exchange.
+	waiters [waiterParts]map[protocol.Account][]candidate
 	// waitsAt says, by side, which obligations have been put under that side's account.
 	waitsAt [2]bitmap
 	// places has an account's debits in the order in which they give way. chains is used only for a small book.
@@ -150,6 +153,11 @@ type revision struct {
 	// granted has what each member's debits have added to its allowance, and most is what all share of that, or zero for no limit.
 	granted map[protocol.Member]int64
 	most    int64
+	// listed counts each member's debits in places, and is nil unless that is limited. partial has the accounts whose older debits are not there.
+	listed  map[protocol.Member]int64
+	partial map[protocol.Account]bool
+	// unsure has the members that may be owed an exchange which was not looked for.
+	unsure []protocol.Member
 	// marked has, by side, the obligations that the party on that side has marked.
 	marked     [2]bitmap
 	claimants  []uint32
@@ -176,9 +184,18 @@ func (b Book) favourUrgent(fit Fit, request Request, tooLate bool) Fit {
 	if len(claimants) == 0 {
 		return fit
 	}
+	var unsure []protocol.Member
+	paced := request.paced() && b.small == nil
+	if paced && len(claimants) > pacedClaimants {
+		claimants, unsure = b.ration(claimants)
+	}
 	r := newRevision(b, fit, request.Funds, claimants)
+	r.unsure = unsure
 	if request.Bounded && b.small == nil {
-		r.most = request.partOf(mostUrgentSteps)
+		r.most = request.within(request.partOf(mostUrgentSteps), pacedUrgentSteps)
+	}
+	if paced {
+		r.listed = map[protocol.Member]int64{}
 	}
 	r.tooLate = tooLate
 	for exchanged := true; exchanged; {
@@ -195,14 +212,47 @@ func (b Book) favourUrgent(fit Fit, request Request, tooLate bool) Fit {
 	return r.finish()
 }
 
+// ration keeps the oldest claimants of each member that has marked any, up to its part of pacedClaimants. It also returns the members that have more.
+func (b Book) ration(claimants []uint32) (kept []uint32, over []protocol.Member) {
+	t, marks := b.tally, b.urgent
+	counts := make([]int64, t.members())
+	for _, position := range claimants {
+		for marks[0].Position < position {
+			marks = marks[1:]
+		}
+		o, within := t.Terms(int(position)), false
+		for side, party := range partyOnSide {
+			if member := debited(&o, side).Member(); marks[0].By&party != 0 {
+				counts[member]++
+				within = within || counts[member] <= t.portion(pacedClaimants, member, len(counts))
+			}
+		}
+		if within {
+			kept = append(kept, position)
+		}
+	}
+	for member, count := range counts {
+		if count > t.portion(pacedClaimants, protocol.Member(member), len(counts)) {
+			over = append(over, protocol.Member(member))
+		}
+	}
+	return kept, over
+}
+
+// portion returns a member's part of what so many share: an equal part, or one by how many obligations it has signed if that is more.
+func (t *Tally) portion(total int64, member protocol.Member, sharers int) int64 {
+	return max(total/int64(sharers), total/2*t.signed[member]/int64(t.length))
+}
+
 func newRevision(b Book, fit Fit, funds Funds, claimants []uint32) *revision {
 	length := b.tally.length
 	r := &revision{
 		Book: b, fit: fit, funds: funds, steps: int64(len(fit.Excluded)), claimants: claimants,
 		out: newBitmap(length), isClaimant: newBitmap(length), waitsAt: [2]bitmap{newBitmap(length), newBitmap(length)},
 		displaced: [2]bitmap{newBitmap(length), newBitmap(length)},
-		levels:    map[protocol.Account]Sum{}, waiters: map[protocol.Account][]candidate{}, places: map[protocol.Account][]seat{},
+		levels:    map[protocol.Account]Sum{}, places: map[protocol.Account][]seat{},
 		allowances: map[protocol.Member]int64{}, spent: map[protocol.Member]bool{}, granted: map[protocol.Member]int64{},
+		partial: map[protocol.Account]bool{},
 	}
 	for side, party := range partyOnSide {
 		r.marked[side] = newBitmap(length)
@@ -214,9 +264,6 @@ func newRevision(b Book, fit Fit, funds Funds, claimants []uint32) *revision {
 	}
 	for _, short := range fit.Excluded {
 		r.out.add(uint32(short.Index))
-		if short.ShortfallAmount > 0 {
-			r.wait(uint32(short.Index), short.Account)
-		}
 	}
 	for _, position := range claimants {
 		r.isClaimant.add(position)
@@ -262,11 +309,22 @@ func (r *revision) amountAt(position uint32, side int) int64 {
 }
 
 func (r *revision) wait(position uint32, account protocol.Account) {
-	if at := r.waitsAt[sideOf(account)]; !at.has(position) {
-		at.add(position)
-		o := r.tally.Terms(int(position))
-		r.waiters[account] = append(r.waiters[account], candidate{amount: uint32(min(amountOf(&o, sideOf(account)), math.MaxUint32)), position: position})
+	if r.waitsAt[sideOf(account)].addShared(position) {
+		o, waiters := r.tally.Terms(int(position)), r.waiters[glimpse(account)%waiterParts]
+		waiters[account] = append(waiters[account], candidate{amount: uint32(min(amountOf(&o, sideOf(account)), math.MaxUint32)), position: position})
 	}
+}
+
+// listWaiters has each obligation that the fit left out wait at the account that it blames.
+func (r *revision) listWaiters() {
+	parallel.GuardedEach(waiterParts, func(part int) {
+		r.waiters[part] = map[protocol.Account][]candidate{}
+		for _, short := range r.fit.Excluded {
+			if short.ShortfallAmount > 0 && int(glimpse(short.Account)%waiterParts) == part {
+				r.wait(uint32(short.Index), short.Account)
+			}
+		}
+	})
 }
 
 func compareLeg(l protocol.Leg, account protocol.Account) int { return cmp.Compare(l.Account, account) }
@@ -349,8 +407,7 @@ func (r *revision) placesIn(account protocol.Account) []seat {
 
 func (r *revision) grant(member protocol.Member, steps int64) {
 	if r.most > 0 {
-		most := max(r.most/int64(len(r.allowances)), r.most/2*r.tally.signed[member]/int64(r.tally.length))
-		steps = max(0, min(steps, most-r.granted[member]))
+		steps = max(0, min(steps, r.tally.portion(r.most, member, len(r.allowances))-r.granted[member]))
 	}
 	r.granted[member] += steps
 	r.allowances[member] += steps
@@ -360,10 +417,19 @@ func (r *revision) grant(member protocol.Member, steps int64) {
 func (r *revision) debitsOf(account protocol.Account) (positions []uint32) {
 	t := r.tally
 	if r.small == nil {
-		for next := t.withNumber(t.numberOf(account)).newest; next != 0; next = t.at(next - 1).older[sideOf(account)] {
+		next, room := t.withNumber(t.numberOf(account)).newest, int64(math.MaxInt64)
+		if r.listed != nil {
+			room = min(t.portion(pacedSeats, account.Member(), len(r.allowances))-r.listed[account.Member()], pacedSeats/4)
+			defer func(before int64) { r.listed[account.Member()] += before - room }(room)
+		}
+		for ; next != 0 && room > 0; room-- {
 			if !t.struck.has(next - 1) {
 				positions = append(positions, next-1)
 			}
+			next = t.at(next - 1).older[sideOf(account)]
+		}
+		if next != 0 {
+			r.partial[account] = true
 		}
 		return positions
 	}
@@ -445,6 +511,10 @@ func (r *revision) claim(claimant *rival, side int) bool {
 		largeEnough = int(s.grade)
 		places = places[1:]
 	}
+	if r.partial[account] {
+		r.unsure = append(r.unsure, account.Member())
+		delete(r.partial, account)
+	}
 	return false
 }
 
@@ -465,6 +535,9 @@ func (r *revision) swap(in, out *rival, member protocol.Member) bool {
 	if r.tooLate {
 		r.spent[member] = true
 		return false
+	}
+	if r.waiters[0] == nil {
+		r.listWaiters()
 	}
 	r.flipped = nil
 	r.flip(in.position)
@@ -492,7 +565,7 @@ func (r *revision) refill(risen []protocol.Account, member protocol.Member) bool
 	for ; len(risen) > 0; risen = risen[1:] {
 		account := risen[0]
 		other, level := 1-sideOf(account), r.level(account).Capped()
-		for i, c := range r.waiters[account] {
+		for i, c := range r.waiters[glimpse(account)%waiterParts][account] {
 			covered := int64(c.amount) <= level && r.out.has(c.position) && r.amountAt(c.position, 1-other) <= level
 			if (covered || i%glancesPerStep == 0) && !r.spend(member) {
 				return false
@@ -517,15 +590,15 @@ func (r *revision) refill(risen []protocol.Account, member protocol.Member) bool
 func (r *revision) finish() Fit {
 	fit := r.fit
 	fit.Steps += r.steps + int64(len(fit.Excluded))
-	if len(r.spent) > 0 {
-		fit.Spenders = sortedSet(slices.AppendSeq(fit.Spenders, maps.Keys(r.spent)))
+	if len(r.spent)+len(r.unsure) > 0 {
+		fit.Spenders = sortedSet(slices.AppendSeq(append(fit.Spenders, r.unsure...), maps.Keys(r.spent)))
 	}
 	if r.flipped == nil {
 		return fit
 	}
 	fit.Legs = r.legs()
 	r.places = nil // The new exclusions need their memory.
-	r.waiters = nil
+	clear(r.waiters[:])
 	before, positions := r.fit.Excluded, r.out.list()
 	fit.Excluded = slices.Grow([]Shortfall(nil), len(positions))
 	blamed := map[protocol.Account]bool{}

@@ -18,8 +18,10 @@ const (
 	vastPart = 2
 	// A sample has at most a part in samplePart of its knot, and of mostKnotRows.
 	samplePart = 3
-	// An account gives up looking for deliveries that harm nobody once it has passed over samplePatience in a row.
+	// An account gives up looking for the deliveries that it prefers once it has passed over samplePatience in a row.
 	samplePatience = 256
+	// A delivery is slight if it has at most a part in slightPart of its buyer's sales.
+	slightPart = 512
 	// A repair adds to the last choice in a vast knot, until that has grown, or its lack has changed, by a part in stalePart.
 	stalePart = 256
 )
@@ -75,13 +77,20 @@ type sampler struct {
 	levels  []int64   // the same, with the sample left out
 }
 
+// In its first pass an account takes the deliveries that their buyers can do without, then those that are slight for their buyers, and then any.
+const (
+	harmlessPass = iota
+	slightPass
+	lastPass
+)
+
 // sampled is one account's part of a sample.
 type sampled struct {
 	deliveries []unwind.Delivery
 	next       link
-	// blunt says that it has begun again, and takes any delivery. harmless has those that it had taken by then, and has yet to pass.
-	blunt    bool
-	harmless []unwind.Delivery
+	// pass counts how often it has begun again from its newest. taken has the positions of those that it had by then, and has yet to pass.
+	pass  int
+	taken []uint32
 	// counted is how many of the deliveries are in the levels.
 	counted int
 	looks   int64
@@ -134,24 +143,26 @@ func (s *sampler) take(index uint32, first bool, most int) {
 	}
 	var o Obligation
 	for passed := 0; most > 0 && (lack > 0 || more > 0); own.looks++ {
-		if own.next == 0 || !own.blunt && passed > samplePatience {
-			if own.blunt || lack <= 0 {
+		if own.next == 0 || own.pass < lastPass && passed > samplePatience {
+			if own.pass == lastPass || lack <= 0 {
 				return
 			}
-			own.blunt = true
-			own.harmless = own.deliveries
-			own.next = s.security.accounts[index].newest
+			own.beginAgain(s.security.accounts[index].newest)
+			passed = 0
 		}
 		position, packed := own.next-1, s.at(own.next-1)
 		own.next = packed.older[delivery]
 		s.unpack(packed, &o)
-		passed++
-		if len(own.harmless) > 0 && own.harmless[0].Position == position {
-			own.harmless = own.harmless[1:]
+		if last := len(own.taken) - 1; last >= 0 && own.taken[last] == position {
+			own.taken = own.taken[:last]
 			continue
 		}
 		buyer := s.security.index(o.Buyer)
-		if o.Quantity == 0 || s.struck.has(position) || !s.afresh && s.out.has(position) || !own.blunt && s.levels[buyer] < o.Quantity {
+		if o.Quantity == 0 || s.struck.has(position) || !s.afresh && s.out.has(position) {
+			continue
+		}
+		if s.levels[buyer] < o.Quantity && (own.pass == harmlessPass || own.pass == slightPass && o.Quantity > s.security.accounts[buyer].outflow.Capped()/slightPart) {
+			passed++
 			continue
 		}
 		own.deliveries = append(own.deliveries, unwind.Delivery{From: index, To: buyer, Quantity: o.Quantity, Cash: o.Cash, Position: position})
@@ -162,6 +173,16 @@ func (s *sampler) take(index uint32, first bool, most int) {
 		passed = 0
 		most--
 	}
+}
+
+func (own *sampled) beginAgain(newest link) {
+	own.pass++
+	own.next = newest
+	own.taken = own.taken[:0]
+	for _, d := range own.deliveries {
+		own.taken = append(own.taken, d.Position)
+	}
+	slices.Sort(own.taken)
 }
 
 // putBackIn puts back all that is out in some securities, but not what is struck.

@@ -127,11 +127,8 @@ func (d *draft) exchangeWhereChanged() {
 				return
 			}
 			x.examine(q)
-			if onOwnSteps {
-				q.used += x.cost() - before
-			}
 			switch {
-			case q.used > ownShare*int64(x.looked+1):
+			case x.charge(q, x.cost()-before, onOwnSteps, ownShare):
 				q.changed = true // That keeps it off the list from now on.
 				x.spent = append(x.spent, index)
 			case len(x.pairs) > pairs:

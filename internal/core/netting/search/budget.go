@@ -55,6 +55,16 @@ const (
 	placeLooks      = 128
 	leastPlaceLooks = 128
 
+	// The rest of these hold for a Prompt request. A step of the drain is the slower the larger the book, so it has promptDrainWork over the entries.
+	promptDrainWork = 1 << 45
+	// promptSectionSteps is the most that one section's share of the rounding can be.
+	promptSectionSteps = 1 << 26
+	// After promptAuctionSteps, each bid of an auction takes the first debit that it finds.
+	promptAuctionSteps = 1 << 24
+	// Once the search has no steps left to improve its choice, it leaves over promptWaiters entries for its caller to put back and to exchange.
+	// It looks for no rings among so many of one lane.
+	promptWaiters = 1 << 20
+
 	// These add up the shares, and the worst that the stages which must finish can cost.
 	// journal/26-netting-budget.md, journal/35-netting-value.md and journal/bugs/known-3.md have the sum.
 	budgetPerBook    = 5 << 20
@@ -114,6 +124,11 @@ func (m *meter) add(lanes []meter) {
 		m.weighed += lane.weighed
 		m.looks += lane.looks
 	}
+}
+
+// swamped reports whether so many entries that are left out are too many to work on.
+func (s *solver) swamped(count int) bool {
+	return s.prompt && s.rough && count > promptWaiters && s.steps() >= s.limit
 }
 
 // spenders lists, in order, the parties to the entries that have spent their share.

@@ -16,6 +16,9 @@ import (
 // An account that is still owed an exchange after that makes its member a spender, unless the caller will finish the choice.
 // It reports whether the shared steps were enough.
 func (s *solver) giveWay(request Request) (finished bool) {
+	if s.prompt && s.swamped(len(s.excluded())) {
+		return false
+	}
 	common := usher{solver: s, marks: s.marksByEntry(request.Marks), marked: int32(len(request.Marks)), banded: request.Priced}
 	cash, ushers := common, make([]usher, len(s.lanes))
 	cash.filing = span{end: int32(len(s.accounts))}

@@ -76,7 +76,7 @@ type Request struct {
 	Crowded bool
 	// Others counts the cycle's obligations that are not in the book. The quick search gets time for those too, before the priced one takes over.
 	Others int
-	// Prompt has the drain, and a Rough request's exchanges, keep within Steps too.
+	// Prompt gives the stages that run on one core a fixed most, whatever the book's size (budget.go).
 	Prompt bool
 	// Stop, unless it is nil, has the search give itself up once it is set, as it does after a panic.
 	Stop *atomic.Bool

@@ -83,6 +83,7 @@ type solver struct {
 	limit     int64      // the step at which the stages that only improve a choice stop
 	rough     bool       // whether the caller will finish the choice
 	prompt    bool       // [Request.Prompt]
+	hasty     bool       // whether the auction has taken promptAuctionSteps
 	spent     []bool     // by member: whether one of its entries has spent its share of putBack, or one of its accounts that of giveWay
 	lapped    []bool     // by account: whether it has gone round its debits maxLaps times
 	standings []standing // by account

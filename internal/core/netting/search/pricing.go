@@ -1,5 +1,7 @@
 package search
 
+import "math"
+
 // The priced search decides a contested book in about the same number of passes over it, whatever its size.
 //
 // It solves the book as if obligations could settle in part, by an augmented Lagrangian: each account has a price, which
@@ -65,13 +67,17 @@ func (s *solver) searchByPrices(book *problem, bounded bool) (leastLost Sum, men
 func (s *solver) newPricer(impossible []bool) *pricer {
 	p := &pricer{solver: s, cash: make([]gauge, s.members)}
 	fates, length := make([]fate, len(s.entries)), max(leastSection, len(s.entries)/maxSections)
+	mostSteps := int64(math.MaxInt64)
+	if s.prompt {
+		mostSteps = promptSectionSteps
+	}
 	for _, l := range s.lanes {
 		last := len(p.sections) - 1
 		if last >= 0 && (int(p.sections[last].own.entries.len()) < length || len(s.entries)-int(l.entries.start) < length/2) {
 			p.sections[last].own.entries.end = l.entries.end
 			p.sections[last].own.accounts.end = l.accounts.end
 		} else {
-			p.sections = append(p.sections, section{Book: s.Book, own: l, fates: fates})
+			p.sections = append(p.sections, section{Book: s.Book, own: l, fates: fates, mostSteps: mostSteps})
 		}
 	}
 	p.eachSection(func(c *section) {

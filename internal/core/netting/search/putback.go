@@ -12,6 +12,9 @@ import (
 // entries that it may have helped.
 func (s *solver) putBack() {
 	left := s.excluded()
+	if s.swamped(len(left)) {
+		return
+	}
 	for range 3 {
 		if !s.putBackReady(left) {
 			return

@@ -14,7 +14,9 @@ func (s *solver) closeRings() {
 	s.each(len(s.lanes), func(l int) {
 		first, _ := slices.BinarySearch(left, s.lanes[l].entries.start)
 		end, _ := slices.BinarySearch(left, s.lanes[l].entries.end)
-		rings[l] = s.findRings(left[first:end], &work[l])
+		if !s.swamped(end - first) {
+			rings[l] = s.findRings(left[first:end], &work[l])
+		}
 	})
 	s.add(work)
 	for _, ring := range slices.Concat(rings...) {

@@ -27,7 +27,9 @@ const (
 	outFate
 )
 
-func (c *section) share() int64 { return leastSteps + roundingShare*int64(c.own.entries.len()) }
+func (c *section) share() int64 {
+	return min(leastSteps+roundingShare*int64(c.own.entries.len()), c.mostSteps)
+}
 
 // round decides the stakes of at least some size, and those whose fates are plain, and closes all that are decided.
 // A section that has spent its share rounds all its stakes, and follows no consequences.

@@ -21,8 +21,9 @@ type section struct {
 	fates  []fate  // by entry, shared with the other sections
 	trail  []int32 // the entries that the present decision has decided
 	// largest is the size of the largest stake.
-	largest int64
-	_       [64]byte // keeps the next section's meter off this one's line of the cache
+	largest   int64
+	mostSteps int64
+	_         [64]byte // keeps the next section's meter off this one's line of the cache
 }
 
 // A stake is an entry that is still open.
