@@ -22,6 +22,7 @@ const (
 	samplePatience = 256
 	// A delivery is slight if it has at most a part in slightPart of its buyer's sales.
 	slightPart = 512
+	samplePieces = 32
 	// A repair adds to the last choice in a vast knot, until that has grown, or its lack has changed, by a part in stalePart.
 	stalePart = 256
 )
@@ -134,15 +135,14 @@ func (s *sampler) draw(room int) bool {
 	return true
 }
 
-// take has a short account add at most so many deliveries. In the first wave it takes more than it must, as in the peel.
+// take has a short account add at most so many deliveries. It takes more than it must in the first wave, and whenever that harms nobody.
 func (s *sampler) take(index uint32, first bool, most int) {
-	own, lack, more := &s.sellers[index], -s.levels[index], 0
-	if first {
-		lack += lack / marginDivisor
-		more = marginDebits
-	}
+	own, lack := &s.sellers[index], -s.levels[index]
+	// Package unwind needs a choice, with some small deliveries. So none counts for more than a part of what is wanted.
+	wanted := lack + lack/marginDivisor
+	piece := 1 + wanted/samplePieces
 	var o Obligation
-	for passed := 0; most > 0 && (lack > 0 || more > 0); own.looks++ {
+	for passed := 0; most > 0 && (lack > 0 || wanted > 0 && (first || own.pass == harmlessPass)); own.looks++ {
 		if own.next == 0 || own.pass < lastPass && passed > samplePatience {
 			if own.pass == lastPass || lack <= 0 {
 				return
@@ -166,9 +166,7 @@ func (s *sampler) take(index uint32, first bool, most int) {
 			continue
 		}
 		own.deliveries = append(own.deliveries, unwind.Delivery{From: index, To: buyer, Quantity: o.Quantity, Cash: o.Cash, Position: position})
-		if lack <= 0 {
-			more--
-		}
+		wanted -= min(o.Quantity, piece)
 		lack -= o.Quantity
 		passed = 0
 		most--
