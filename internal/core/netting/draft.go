@@ -248,10 +248,10 @@ func (d *draft) repair(b largeBook, request Request) bool {
 	}
 	d.largeBook = b
 	d.steps = 0
-	d.dealWaits()
 	d.grow()
 	d.touchRefunded(request.Funds)
 	d.Request = request
+	d.dealWaits()
 	d.touchNew()
 	released := d.heedStrikes()
 	short, risen := d.survey()

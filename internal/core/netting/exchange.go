@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/protocol"
@@ -29,8 +30,8 @@ const (
 	pricedFactor = 10
 	// examinerQueues is how many accounts one core takes at a time.
 	examinerQueues = 64
-	// mostDesks is how many examiners' lists are kept from one round to the next.
-	mostDesks = 8
+	// mostDesks is how many examiners may work at once.
+	mostDesks = 32
 )
 
 // exchange applies the two rules of fairness to the whole book. A carried obligation takes the place of a newer
@@ -121,7 +122,7 @@ func (r *waitingRoom) sharedExchangeSteps() int64 {
 // lendDesks lets the examiners pass their lists on, until the function that it returns is called. That would take too much memory in the largest books.
 func (r *waitingRoom) lendDesks() (takeBack func()) {
 	if r.length <= r.limits.Contested {
-		r.desks = make(chan desk, mostDesks)
+		r.desks = make([]desk, mostDesks)
 	}
 	return func() { r.desks = nil }
 }
@@ -130,20 +131,21 @@ func (r *waitingRoom) lendDesks() (takeBack func()) {
 func (r *waitingRoom) examineAll(queues []uint32, visit func(x *examiner, index uint32)) []finding {
 	length := min(examinerQueues, 1+len(queues)/examinerQueues) // The last rounds have few accounts, and those are busy.
 	findings := make([]finding, (len(queues)+length-1)/length)
-	parallel.GuardedEach(len(findings), func(part int) {
-		x := examiner{waitingRoom: r}
-		select {
-		case x.desk = <-r.desks:
-		default:
-		}
-		for _, index := range queues[part*length : min(len(queues), (part+1)*length)] {
-			r.heedStop()
-			visit(&x, index)
-		}
-		findings[part] = x.finding
-		select {
-		case r.desks <- x.desk:
-		default:
+	var taken atomic.Int64
+	parallel.GuardedEach(min(len(findings), mostDesks), func(seat int) {
+		for part := int(taken.Add(1)) - 1; part < len(findings); part = int(taken.Add(1)) - 1 {
+			x := examiner{waitingRoom: r}
+			if r.desks != nil {
+				x.desk = r.desks[seat]
+			}
+			for _, index := range queues[part*length : min(len(queues), (part+1)*length)] {
+				r.heedStop()
+				visit(&x, index)
+			}
+			findings[part] = x.finding
+			if r.desks != nil {
+				r.desks[seat] = x.desk
+			}
 		}
 	})
 	for _, found := range findings {

@@ -38,11 +38,13 @@ type waitingRoom struct {
 	waitsLeft []int64 // by member
 	// changed lists the queues whose accounts may now have a debit that should take another's place.
 	changed []uint32
+	// watching is nil except in a draft.
+	watching *watchers
 	// claimSteps is what the passes through the claims have taken, since the members' shares were dealt.
 	claimSteps int64
 	// stage numbers the repairs, and wraps around. A cycle has fewer than that takes.
 	stage uint8
-	desks chan desk // or nil
+	desks []desk // or nil
 }
 
 // A queue has the obligations that wait at one account. Most accounts are never credited

@@ -29,6 +29,8 @@ type register struct {
 	classOf             []uint32
 	classes             []class
 	byBuyer, byQuantity []uint32
+	// watched is by class, and is kept from version 4. It is one more than watch.rung of the buyer, when this account last began to watch that.
+	watched []uint32
 }
 
 // A class is the deliveries of one quantity to one account.
@@ -224,10 +226,23 @@ func (x *examiner) siftKin(r *register, kin []uint32, level int64, share int) in
 			share--
 		}
 	}
-	if forbids {
+	if forbids && !x.stillWatches(r, kin[0], spare+1) {
 		x.noteObstacle(obstacle{account: buyer, queue: x.standings[x.account].queue, amount: spare + 1})
 	}
 	return share
+}
+
+// stillWatches reports whether the account will already be examined again once a class's buyer has an amount. If not, the caller must see to that.
+// Resellers have thousands of buyers each, and would otherwise be chained to them all again in every round.
+func (x *examiner) stillWatches(r *register, index uint32, amount int64) bool {
+	if !x.Prompt || len(r.classes) < registeredDebits {
+		return false
+	}
+	at := &x.watching.watches[r.classes[index].buyer]
+	r.watched = extended(r.watched, len(r.classes))
+	before := r.watched[index]
+	r.watched[index] = at.rung + 1
+	return before == at.rung+1 && at.least <= amount
 }
 
 // siftStrangers has each class meet those that their buyers could do without: all that are large enough if it is carried, and otherwise those of its quantity.

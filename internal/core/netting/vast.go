@@ -21,7 +21,7 @@ const (
 	// An account gives up looking for the deliveries that it prefers once it has passed over samplePatience in a row.
 	samplePatience = 256
 	// A delivery is slight if it has at most a part in slightPart of its buyer's sales.
-	slightPart = 512
+	slightPart   = 512
 	samplePieces = 32
 	// A repair adds to the last choice in a vast knot, until that has grown, or its lack has changed, by a part in stalePart.
 	stalePart = 256

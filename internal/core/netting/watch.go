@@ -26,6 +26,8 @@ type watchers struct {
 type watch struct {
 	least  int64 // the least amount that any awaits
 	latest link
+	// rung counts how often its watchers have been woken.
+	rung uint32
 }
 
 type watcher struct {
@@ -95,6 +97,7 @@ func (d *draft) followUp() {
 			w.earlier = d.free
 			d.free = at.latest
 			at.latest = earlier
+			at.rung++
 		}
 	}
 	d.touched.list = d.touched.list[:0]
@@ -103,6 +106,7 @@ func (d *draft) followUp() {
 // exchangeWhereChanged is exchange for a draft, within the same steps.
 func (d *draft) exchangeWhereChanged() {
 	defer d.lendDesks()()
+	d.watching = &d.watchers
 	limit, ownShare := d.exchangeSteps()
 	d.renewOwnSteps()
 	doubtful := map[uint32]bool{}
