@@ -55,6 +55,9 @@ type fairQueue struct {
 	keepsUp       bool
 	strainedUntil time.Time
 	pace          callPace
+	// load weighs the rows in progress by their cost. Calls begin while it is below assured, even if the window is full.
+	load, assured int
+	answered      answeredLoad
 	// begun has the calls in progress, oldest first.
 	begun     []*queuedCall
 	slowUntil time.Time
@@ -91,6 +94,7 @@ func (f *flow) telling(now time.Time) bool { return now.Sub(f.refusedAt) >= apar
 type queuedCall struct {
 	flow    *flow
 	rows    int
+	load    int // once it has begun
 	arrived time.Time
 	decided chan struct{}
 
@@ -197,14 +201,16 @@ func (q *fairQueue) windowOpen() bool {
 	if q.keepsUp {
 		counted -= min(q.stored, storedWindows*int(q.window))
 	}
-	return q.held < minWindow && counted < int(q.window)
+	return q.held < minWindow && (counted < int(q.window) || q.load < q.assured)
 }
 
 // review decides whether stored rows count against the window. It is sized by the load so far, and learns of a rush only a whole
 // call later. Rows are stored in a third of that time, and at the pace of the group's processors. So while
 // answers are prompt, a rush gets in as fast as it can be checked, and no more rows wait to be checked than ever did.
 func (q *fairQueue) review(now time.Time) {
-	q.keepsUp = q.stored > 0 && !now.Before(q.strainedUntil) && q.longestInProgress(now) <= q.target()
+	prompt := q.mostAssured > 0 && !now.Before(q.strainedUntil) && q.longestInProgress(now) <= q.target()
+	q.keepsUp = q.stored > 0 && prompt
+	q.assured = q.assure(prompt, now)
 }
 
 // markStored notes that a call's rows only wait for the log and for their answers.
@@ -221,7 +227,7 @@ func (q *fairQueue) hasRoom(rows int) bool {
 }
 
 // memberLimit is how many rows one member may have waiting. All members together may have twice that.
-func (q *fairQueue) memberLimit() int { return max(int(q.window), api.MaxRows) }
+func (q *fairQueue) memberLimit() int { return max(int(q.window), min(q.inProgress, q.assured), api.MaxRows) }
 
 // overfull reports whether so many rows more would be too many to wait. Where members have shares, each may have one call wait.
 func (q *fairQueue) overfull(rows int) bool {
@@ -361,6 +367,8 @@ func (q *fairQueue) begin(c *queuedCall, now time.Time) {
 	}
 	c.flow.inProgress += c.rows
 	q.inProgress += c.rows
+	c.load = c.rows * c.flow.loadOfRow()
+	q.load += c.load
 	c.began = now
 	q.begun = append(q.begun, c)
 	c.among = q.inProgress
@@ -396,6 +404,7 @@ func (q *fairQueue) vacate(c *queuedCall) {
 		q.holders--
 	}
 	q.inProgress -= c.rows
+	q.load -= c.load
 	if c.wentAhead {
 		q.ahead -= c.rows
 	}
@@ -436,6 +445,7 @@ func (q *fairQueue) adapt(c *queuedCall, ordered int, now time.Time) {
 	took := now.Sub(c.began)
 	if ordered > 0 {
 		q.pace.observe(took)
+		q.answered.add(min(ordered, c.rows)*c.flow.loadOfRow(), now)
 	}
 	if c.rows > minCost && ordered < c.rows/2 {
 		c.flow.refusedAt = now

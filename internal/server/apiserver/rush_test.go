@@ -106,3 +106,43 @@ func TestARushThatThereIsNoRoomForGetsAllThereIsAndBuildsNoBacklog(t *testing.T)
 		}
 	}
 }
+
+// A seventh of the close of a record day: the rate rises fourteenfold.
+func TestAVenuesRushThatThereIsRoomForDoesNotWaitAtAll(t *testing.T) {
+	const rush, capacity = 143_000, 180_000
+	for _, p := range []*pipeline{newPipeline(capacity, 5*capacity), newPipeline(5*capacity, capacity)} {
+		p.queue.weigh("venue", true)
+		p.play(rush/14, 10*time.Second)
+		if wait := p.play(rush, 10*time.Second).longestWait; wait > 0 {
+			t.Errorf("calls wait for up to %v", wait)
+		}
+	}
+}
+
+// Other work takes the cores in turns with intake, so every step of a call is late, however few rows there are.
+func TestAnswersThatAreSlowForAnotherReasonDoNotCloseTheWindow(t *testing.T) {
+	const rush, capacity = 143_000, 180_000
+	p := newPipeline(capacity, 5*capacity)
+	p.orders.delay = 100 * time.Millisecond
+	p.queue.weigh("venue", true)
+	p.play(rush/14, 10*time.Second)
+	p.play(rush, 2*time.Second)
+	p.orders.delay += 500 * time.Millisecond
+	slow := p.play(rush, 4*time.Second)
+	p.orders.delay -= 500 * time.Millisecond
+	if after := p.play(rush, 8*time.Second); slow.rows/4 < rush*2/3 || after.longestWait > time.Second {
+		t.Errorf("%d rows a second are answered meanwhile, and calls wait for up to %v", slow.rows/4, after.longestWait)
+	}
+}
+
+func TestAVenuesFloodBuildsNoLastingBacklogOnASlowHost(t *testing.T) {
+	const capacity = 50_000
+	for _, p := range []*pipeline{newPipeline(capacity, 2*capacity), newPipeline(2*capacity, capacity)} {
+		p.queue.weigh("venue", true)
+		p.play(capacity*4/5, 10*time.Second)
+		first, later := p.play(10*capacity, 12*time.Second), p.play(10*capacity, 30*time.Second)
+		if first.longestWork > 2*time.Second || later.longestWork > p.queue.target()*11/10 || later.rows < 30*capacity*99/100 {
+			t.Errorf("calls take up to %v at first, and then %v, and %d rows a second are answered", first.longestWork, later.longestWork, later.rows/30)
+		}
+	}
+}

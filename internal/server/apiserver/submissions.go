@@ -98,6 +98,9 @@ func (q *Submissions) awaitTurn(ctx context.Context, request *pb.SubmitRequest, 
 	q.fair.weigh(firm, isVenue)
 	spacing := q.crowd.called(member, now)
 	q.mu.Unlock()
+	if isVenue { // There are few, and each sends for many members.
+		spacing /= venueWeight
+	}
 	v := visitOf(ctx)
 	v.furtherParts += sent.FurtherParts
 	turn := &Turn{Spacing: spacing}
