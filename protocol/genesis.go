@@ -168,6 +168,7 @@ type Network struct {
 	memberKeys     []*edsig.PublicKey
 	members        map[string]Member
 	assets         map[string]Asset
+	shortNames     func() *shortNames
 	operatorKeys   [Authorities]*edsig.PublicKey
 	genesisKeys    map[Key]bool
 	schedule       []period // those that amendments have begun
@@ -253,6 +254,7 @@ func (g *Genesis) checkRules() error {
 }
 
 func (n *Network) indexNames() error {
+	n.indexShortNames()
 	n.members = make(map[string]Member, len(n.Members))
 	for i, m := range n.Members {
 		if _, taken := n.members[m.Name]; taken || !validName(m.Name) {

@@ -175,24 +175,25 @@ func (t Timing) PlainOn(tradeDate Date) bool {
 type PlainHead struct {
 	text     []byte
 	identity uint32 // where that begins
+	net      *Network
+	names    *shortNames
 }
 
 // PlainHead returns the head for a listed venue, and for a timing that is zero or [Timing.PlainOn] the date.
 func (n *Network) PlainHead(venue Venue, date Date, timing Timing) PlainHead {
 	o := Obligation{Identity: Identity{TradeDate: date, Venue: n.VenueName(venue)}, Terms: Terms{Timing: timing}}
 	marked := o.appendMarked(make([]byte, 0, 48))
-	return PlainHead{text: o.appendHead(marked), identity: uint32(len(marked))}
+	return PlainHead{text: o.appendHead(marked), identity: uint32(len(marked)), net: n, names: n.shortNames()}
 }
 
-// AddPlain is Add for a venue's trade that has no shape. None of its texts may be longer than [MaxName].
-func (s *Spelling) AddPlain(head *PlainHead, buyer, seller string, tradeID []byte, isin string, quantity, cash uint64) {
+// AddPlain is Add for a venue's trade that has no shape. The head's network must have its names, and its trade id may be no longer than [MaxName].
+func (s *Spelling) AddPlain(head *PlainHead, buyer, seller Member, tradeID []byte, security Asset, quantity, cash uint64) {
 	start := len(s.text)
 	b := append(s.text, head.text...)
-	b = append(append(b, byte(len(buyer))), buyer...)
-	b = append(append(b, byte(len(seller))), seller...)
+	b = head.appendMember(head.appendMember(b, buyer), seller)
 	b = append(append(b, byte(len(tradeID))), tradeID...)
 	afterIdentity := uint32(len(b) - start)
-	b = append(append(b, byte(len(isin))), isin...)
+	b = head.appendAsset(b, security)
 	s.text = binary.AppendUvarint(binary.AppendUvarint(b, quantity), cash)
 	s.rows = append(s.rows, spelt{start: start, end: len(s.text), identity: head.identity, afterIdentity: afterIdentity, form: rowForm{fromVenue: true}})
 }

@@ -60,11 +60,13 @@ func FuzzParseSpelling(f *testing.F) {
 }
 
 func TestASpellingHasTheHashesOfItsRows(t *testing.T) {
-	net, rows := cast.New(cast.WithVenues).Net, spellable()
+	rows := spellable()
+	net := cast.New(cast.WithVenues, func(g *protocol.Genesis) { g.Members[1].Name = rows[0].Seller }).Net
 	var s protocol.Spelling
 	for i := range rows {
 		if o := &rows[i]; i%7 == 0 {
-			s.AddPlain(new(net.PlainHead(2, o.TradeDate, o.Timing)), o.Buyer, o.Seller, []byte(o.TradeID), o.ISIN, o.Quantity, o.Cash)
+			o.SettlementDate = protocol.Date(i%2) * cast.Today
+			s.AddPlain(new(net.PlainHead(2, o.TradeDate, o.Timing)), 0, 1, []byte(o.TradeID), 1, o.Quantity, o.Cash)
 		} else {
 			s.Add(o)
 		}

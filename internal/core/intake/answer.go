@@ -26,6 +26,8 @@ type answering struct {
 	scratch []byte
 	// passed has, for each venue, the timings with which a plain row of this batch has passed every rule.
 	passed [protocol.MaxVenues + 1]timingSet
+	// mandated outlasts the batch.
+	mandated knownMandates
 
 	// acknowledged has the same answer again and again. Batches that get no other share it, so it is never written to.
 	acknowledged []protocol.Answer

@@ -272,6 +272,6 @@ func (c *columns) spell(net *protocol.Network, spelling *protocol.Spelling, coun
 			venues[place.timing] = place.venue
 			*head = net.PlainHead(protocol.Venue(place.venue), c.usualDate, c.timings[place.timing].Timing)
 		}
-		spelling.AddPlain(head, net.MemberName(t.Buyer), net.MemberName(t.Seller), c.plainID(row), net.AssetName(t.Security), uint64(t.Quantity), uint64(t.Cash))
+		spelling.AddPlain(head, t.Buyer, t.Seller, c.plainID(row), t.Security, uint64(t.Quantity), uint64(t.Cash))
 	}
 }

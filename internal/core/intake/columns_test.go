@@ -110,6 +110,29 @@ func TestDatedPlainRowsTakePlacesLikeAnyOthers(t *testing.T) {
 	}
 }
 
+func TestAMandateThatHasEndedLetsNoPlainRowIn(t *testing.T) {
+	for name, end := range map[string]func(*story.World){
+		"a revocation": func(w *story.World) {
+			w.Give(w.Mandate(protocol.Mandate{Member: "cyd", Venue: xams, Number: 2, Revoke: true}))
+		},
+		"a new key": func(w *story.World) { w.Enact(protocol.ReplaceKey{Member: "cyd", Key: cast.Key("a second")}) },
+	} {
+		w := mandated(t, oneShard)
+		w.Give(w.NextMandate("cyd", xams, 1000, 1000))
+		send := func() map[protocol.Reason]int {
+			trades := []protocol.Obligation{w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1), w.NewVenueTrade(xams, "ada", "cyd", "GILT", 1, 1)}
+			bundle, _ := w.Bundle(xams, 1, trades)
+			batch, reasons := new(intake.Batch), map[protocol.Reason]int{}
+			batch.Add(w.Net, &bundle, trades...)
+			answerBatch(t, w, batch, false, reasons)
+			return reasons
+		}
+		story.Want(t, "the answers before "+name, send(), map[protocol.Reason]int{protocol.OK: 2})
+		end(w)
+		story.Want(t, "the answers after "+name, send(), map[protocol.Reason]int{protocol.OK: 1, protocol.NoMandate: 1})
+	}
+}
+
 // answerBatch has a batch answered, with or without the shortcuts for plain rows, and counts the reasons.
 func answerBatch(t *testing.T, w *story.World, batch *intake.Batch, oneByOne bool, reasons map[protocol.Reason]int) {
 	batch.Cycle = w.Shards[0].Open()

@@ -147,6 +147,7 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 			continue
 		}
 		if governance.Reads(e.Claim.Slot) {
+			s.answering.mandated.forget()
 			if e.Claim.Kind == protocol.Mandates {
 				s.takeMandates(height, e)
 			} else {
@@ -313,6 +314,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.matching = sides
 	s.noOps = idle
 	clear(s.recent)
+	s.answering.mandated.forget()
 	return nil
 }
 

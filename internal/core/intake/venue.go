@@ -5,8 +5,30 @@ import "korvane.example/korvane/protocol"
 // mandated reports whether both parties to a venue's trade have a live mandate. A shard cannot count the
 // mandates' limits, because a member's trades are spread over all the shards. The council does that.
 func (s *Shard) mandated(row *Row) bool {
-	mandates := s.governance.Mandates()
-	return mandates.Of(row.Venue, row.Buyer).Live(s.net, row.Buyer) && mandates.Of(row.Venue, row.Seller).Live(s.net, row.Seller)
+	return s.hasMandate(row.Venue, row.Buyer) && s.hasMandate(row.Venue, row.Seller)
+}
+
+func (s *Shard) hasMandate(venue protocol.Venue, member protocol.Member) bool {
+	return s.governance.Mandates().Of(venue, member).Live(s.net, member)
+}
+
+// knownMandates has, for each venue, some of the members whose mandates are live. It stays in the processor's
+// cache, which the mandates do not. It is emptied whenever a mandate or a key may have changed.
+type knownMandates [protocol.MaxVenues + 1]bitmap
+
+func (k *knownMandates) forget() {
+	for _, members := range k {
+		clear(members)
+	}
+}
+
+// stillHasMandate is hasMandate for a shard that is answering a batch.
+func (s *Shard) stillHasMandate(venue protocol.Venue, member protocol.Member) bool {
+	known := &s.answering.mandated[venue]
+	if !known.has(int(member)) && s.hasMandate(venue, member) {
+		known.set(int(member))
+	}
+	return known.has(int(member))
 }
 
 // venueHeadroom returns how many more obligations a venue may save in this shard in the open cycle.
@@ -43,7 +65,9 @@ func (s *Shard) venueLimitReached() bool {
 }
 
 // admitsParties is the part of refusal that looks at the parties or the security of a plain row.
-func (s *Shard) admitsParties(row *Row) bool { return s.bar(row) == protocol.OK && s.mandated(row) }
+func (s *Shard) admitsParties(row *Row) bool {
+	return s.bar(row) == protocol.OK && s.stillHasMandate(row.Venue, row.Buyer) && s.stillHasMandate(row.Venue, row.Seller)
+}
 
 // refusal says why a row whose identity is new may not be saved now.
 func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Date) protocol.Reason {

@@ -297,8 +297,8 @@ func (d *batcher) carry(ctx context.Context, b *batch, room <-chan struct{}) err
 		}
 	}
 	n.Attester.Vouch(claim, n.ID)
-	if prepared, err := intake.Prepare(n.Net(), data); err == nil { // The peers are checking it meanwhile.
-		d.shelf.put(hash, prepared, len(data), n.Net().Shards)
+	// The peers are checking it meanwhile.
+	if prepared, err := intake.Prepare(n.Net(), data); err == nil && d.shelf.put(hash, prepared, len(data), n.Net().Shards) {
 		prepared.Foresee(d.closed.Load() + 1)
 	}
 	stored, err := n.Attester.AwaitQuorum(ctx, claim, resendAfter, send)

@@ -218,9 +218,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	// would fall ever further behind if it did so too. A batch that is sent after that is checked, since
 	// its origin then needs a share to replace one by a retired key.
 	late := w.ordered(batch.Shard, a.hash)
-	if !late && !checkFirst {
-		d.shelf.put(a.hash, batch, len(a.data), net.Shards)
-	}
+	shelved := !late && !checkFirst && d.shelf.put(a.hash, batch, len(a.data), net.Shards)
 	spare := !late && !checkFirst && len(batch.Bundles) == 0 && w.spares.pass(w.origin, a.hash, batch.Len(), time.Now())
 	var overtaken atomic.Bool
 	bad := !spare && !w.sound(net, batch, func() bool {
@@ -245,7 +243,9 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		w.complain("a peer sent a batch with a bad row")
 		return nil
 	}
-	defer func() { batch.Foresee(d.closed.Load() + 1) }() // The shard's one thread would have to otherwise.
+	if shelved && !overtaken.Load() {
+		defer func() { batch.Foresee(d.closed.Load() + 1) }() // The shard's one thread would have to otherwise.
+	}
 	if spare || overtaken.Load() || d.bequeath(ctx, a.data) != nil {
 		w.forget(a.hash)
 		return nil

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// shelvedBytes bounds the memory of all an authority's shelves. It is half a second of a million rows a second from venues.
-	shelvedBytes = 96 << 20
+	// All an authority's shelves have shelvedPerShard for each shard, from shelvedBytes up to mostShelvedBytes. That is most of a second of a million rows a second.
+	shelvedPerShard, shelvedBytes, mostShelvedBytes = 32 << 20, 96 << 20, 256 << 20
 	// preparedBatchBytes is charged for a batch beside its footprint, so that a shelf has few enough to search.
 	preparedBatchBytes = 64 << 10
 	// shelvedFor is how long a batch is kept for a log that does not order it.
@@ -34,16 +34,16 @@ type shelved struct {
 	since time.Time
 }
 
-// put shelves a batch whose encoding has this size, if there is room on one of so many shelves.
-func (s *shelf) put(hash protocol.Hash, batch *intake.Prepared, size, shelves int) {
+// put shelves a batch whose encoding has this size, if there is room on one of so many shelves, and reports whether there was.
+func (s *shelf) put(hash protocol.Hash, batch *intake.Prepared, size, shelves int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropStale()
 	size += preparedBatchBytes + batch.Footprint()
-	for s.bytes+size > shelvedBytes/shelves {
+	for s.bytes+size > min(max(shelves*shelvedPerShard, shelvedBytes), mostShelvedBytes)/shelves {
 		most := slices.Max(s.bytesOf[:])
 		if most <= s.bytesOf[batch.Origin]+size {
-			return
+			return false
 		}
 		newest := len(s.batches) - 1
 		for s.bytesOf[s.batches[newest].batch.Origin] != most {
@@ -54,6 +54,7 @@ func (s *shelf) put(hash protocol.Hash, batch *intake.Prepared, size, shelves in
 	s.batches = append(s.batches, shelved{hash: hash, batch: batch, bytes: size, since: time.Now()})
 	s.bytes += size
 	s.bytesOf[batch.Origin] += size
+	return true
 }
 
 // take removes a batch and returns it, or nil if it is not there.
