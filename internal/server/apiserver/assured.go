@@ -8,12 +8,13 @@ import (
 // A window is sized by how long answers take. So it knows nothing of a rush until that has been answered, and it shrinks when answers
 // are slow for reasons of their own, such as a checkpoint. Neither must keep out rows that the group has the processors for.
 const (
-	// assuredPerCore is the load that a process may have in progress for each core, whatever its window is. Seven of those are under half a second of work.
+	// assuredPerCore is how many of venues' rows a window leaves out for each core, while answers are prompt. Seven of those are under half a second of work.
+	// Members get no such credit: anybody could spend it on retries, which cost ten times as much.
 	assuredPerCore = 12 << 10
 	// A venue's row is a load of 1, and anybody else's is memberLoad, since it has signatures of its own.
 	memberLoad = 4
-	// An authority that is strained is assured only of what it can answer in its target time, at the rate of the best of its last provenSeconds.
-	// The window finds the same in a lasting overload, so a host that is slower than its cores suggest builds no lasting backlog.
+	// However small its window, an authority takes the load that it can answer in its target time, at the rate of the best of its last provenSeconds.
+	// The window finds the same in a lasting overload, so that builds no backlog.
 	provenSeconds = 8
 )
 
@@ -41,17 +42,27 @@ func (a *answeredLoad) bestRate(now time.Time) int {
 	return slices.Max(a.bySecond[:])
 }
 
-func (f *flow) loadOfRow() int {
-	if f.weight == venueWeight {
-		return 1
+func (c *queuedCall) loadOf(rows int) int {
+	if c.ofVenue {
+		return rows
 	}
-	return memberLoad
+	return memberLoad * rows
 }
 
-// assure returns the load below which calls begin although the window is full. Prompt says that answers are, and have lately been.
-func (q *fairQueue) assure(prompt bool, now time.Time) int {
-	if prompt || q.mostAssured == 0 {
-		return q.mostAssured
+// count adds a call's rows to those in progress, or with a sign of -1 takes them off.
+func (q *fairQueue) count(c *queuedCall, sign int) {
+	c.flow.inProgress += sign * c.rows
+	q.inProgress += sign * c.rows
+	q.load += sign * c.loadOf(c.rows)
+	if c.ofVenue {
+		q.ofVenues += sign * c.rows
 	}
-	return min(q.mostAssured, int(q.target().Seconds()*float64(q.answered.bestRate(now))))
+}
+
+// provenLoad returns the load below which calls begin although the window is full.
+func (q *fairQueue) provenLoad(now time.Time) int {
+	if q.assured == 0 {
+		return 0
+	}
+	return min(q.assured, int(q.target().Seconds()*float64(q.answered.bestRate(now))))
 }

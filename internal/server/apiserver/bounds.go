@@ -44,8 +44,8 @@ type bounds struct {
 	first, least, widest int
 	// most bounds the rows in progress, of which the last reserve are only for calls that go ahead.
 	most, reserve int
-	// mostAssured is the most load that may be in progress although the window is full.
-	mostAssured int
+	// assured bounds both the venues' rows that the window leaves out, and the load that may be in progress although it is full.
+	assured int
 	// share, unless it is 0, is the most that one caller may have. It is for calls that may be stuck, whose room does not come round to others.
 	share int
 	// A window is well filled once one part in filledPart is in use.
@@ -60,7 +60,7 @@ type bounds struct {
 func submitBounds(cores int) bounds {
 	most := maxWindow * min(cores, windowCores)
 	return bounds{
-		first: firstWindow, least: minWindow, widest: most, most: most, reserve: lightRoom, filledPart: 2, mostAssured: assuredPerCore * cores,
+		first: firstWindow, least: minWindow, widest: most, most: most, reserve: lightRoom, filledPart: 2, assured: assuredPerCore * cores,
 		light: func(int) (int, int) { return lightRows, maxAhead },
 		aim: func(quickest time.Duration) time.Duration {
 			return min(max(quickest+targetBacklog, minTarget), maxTarget)

@@ -55,9 +55,12 @@ type fairQueue struct {
 	keepsUp       bool
 	strainedUntil time.Time
 	pace          callPace
-	// load weighs the rows in progress by their cost. Calls begin while it is below assured, even if the window is full.
-	load, assured int
-	answered      answeredLoad
+	// ofVenues counts those of the rows in progress that are venues'. The window leaves them out while answers are prompt.
+	ofVenues int
+	prompt   bool
+	// load weighs the rows in progress by their cost. Calls begin while it is below proven, even if the window is full.
+	load, proven int
+	answered     answeredLoad
 	// begun has the calls in progress, oldest first.
 	begun     []*queuedCall
 	slowUntil time.Time
@@ -94,7 +97,7 @@ func (f *flow) telling(now time.Time) bool { return now.Sub(f.refusedAt) >= apar
 type queuedCall struct {
 	flow    *flow
 	rows    int
-	load    int // once it has begun
+	ofVenue bool
 	arrived time.Time
 	decided chan struct{}
 
@@ -198,19 +201,19 @@ func (q *fairQueue) hasRoomAhead(rows int) bool {
 // window, however many rows they have. They do not wait, so a few dozen could otherwise keep it full for good.
 func (q *fairQueue) windowOpen() bool {
 	counted := q.inProgress - q.ahead + min(q.ahead, int(q.window)/2)
-	if q.keepsUp {
-		counted -= min(q.stored, storedWindows*int(q.window))
+	if q.prompt {
+		counted -= max(min(q.stored, storedWindows*int(q.window)), min(q.ofVenues, q.assured))
 	}
-	return q.held < minWindow && (counted < int(q.window) || q.load < q.assured)
+	return q.held < minWindow && (counted < int(q.window) || q.load < q.proven)
 }
 
 // review decides whether stored rows count against the window. It is sized by the load so far, and learns of a rush only a whole
 // call later. Rows are stored in a third of that time, and at the pace of the group's processors. So while
 // answers are prompt, a rush gets in as fast as it can be checked, and no more rows wait to be checked than ever did.
 func (q *fairQueue) review(now time.Time) {
-	prompt := q.mostAssured > 0 && !now.Before(q.strainedUntil) && q.longestInProgress(now) <= q.target()
-	q.keepsUp = q.stored > 0 && prompt
-	q.assured = q.assure(prompt, now)
+	q.prompt = q.assured > 0 && !now.Before(q.strainedUntil) && q.longestInProgress(now) <= q.target()
+	q.keepsUp = q.stored > 0 && q.prompt
+	q.proven = q.provenLoad(now)
 }
 
 // markStored notes that a call's rows only wait for the log and for their answers.
@@ -227,7 +230,9 @@ func (q *fairQueue) hasRoom(rows int) bool {
 }
 
 // memberLimit is how many rows one member may have waiting. All members together may have twice that.
-func (q *fairQueue) memberLimit() int { return max(int(q.window), min(q.inProgress, q.assured), api.MaxRows) }
+func (q *fairQueue) memberLimit() int {
+	return max(int(q.window), min(q.inProgress, q.proven), api.MaxRows)
+}
 
 // overfull reports whether so many rows more would be too many to wait. Where members have shares, each may have one call wait.
 func (q *fairQueue) overfull(rows int) bool {
@@ -288,7 +293,7 @@ func (q *fairQueue) retryAfter(f *flow, now time.Time) time.Duration {
 // join begins a call, refuses it, or has it wait. To make room it refuses the calls that would be served last.
 func (q *fairQueue) join(member string, rows int, now time.Time) *queuedCall {
 	f := q.flowOf(member)
-	c := &queuedCall{flow: f, rows: rows, arrived: now, decided: make(chan struct{})}
+	c := &queuedCall{flow: f, rows: rows, ofVenue: f.weight == venueWeight, arrived: now, decided: make(chan struct{})}
 	if q.refuses(f, rows) {
 		c.retryAfter = q.retryAfter(f, now)
 		close(c.decided)
@@ -365,10 +370,7 @@ func (q *fairQueue) begin(c *queuedCall, now time.Time) {
 	if c.flow.inProgress == 0 {
 		q.holders++
 	}
-	c.flow.inProgress += c.rows
-	q.inProgress += c.rows
-	c.load = c.rows * c.flow.loadOfRow()
-	q.load += c.load
+	q.count(c, 1)
 	c.began = now
 	q.begun = append(q.begun, c)
 	c.among = q.inProgress
@@ -399,12 +401,10 @@ func (q *fairQueue) refuse(c *queuedCall, now time.Time) {
 
 // vacate frees the room of a call that has begun.
 func (q *fairQueue) vacate(c *queuedCall) {
-	c.flow.inProgress -= c.rows
+	q.count(c, -1)
 	if c.flow.inProgress == 0 {
 		q.holders--
 	}
-	q.inProgress -= c.rows
-	q.load -= c.load
 	if c.wentAhead {
 		q.ahead -= c.rows
 	}
@@ -445,7 +445,7 @@ func (q *fairQueue) adapt(c *queuedCall, ordered int, now time.Time) {
 	took := now.Sub(c.began)
 	if ordered > 0 {
 		q.pace.observe(took)
-		q.answered.add(min(ordered, c.rows)*c.flow.loadOfRow(), now)
+		q.answered.add(c.loadOf(min(ordered, c.rows)), now)
 	}
 	if c.rows > minCost && ordered < c.rows/2 {
 		c.flow.refusedAt = now
