@@ -8,7 +8,7 @@ import (
 // A window is sized by how long answers take. So it knows nothing of a rush until that has been answered, and it shrinks when answers
 // are slow for reasons of their own, such as a checkpoint. Neither must keep out rows that the group has the processors for.
 const (
-	// assuredPerCore is how many of venues' rows a window leaves out for each core, while answers are prompt. Seven of those are under half a second of work.
+	// assuredPerCore is how many rows venues may bring those in progress to, for each core, while answers are prompt. Seven of those are under half a second of work.
 	// Members get no such credit: anybody could spend it on retries, which cost ten times as much.
 	assuredPerCore = 12 << 10
 	// A venue's row is a load of 1, and anybody else's is memberLoad, since it has signatures of its own.

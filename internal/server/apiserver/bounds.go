@@ -44,7 +44,7 @@ type bounds struct {
 	first, least, widest int
 	// most bounds the rows in progress, of which the last reserve are only for calls that go ahead.
 	most, reserve int
-	// assured bounds both the venues' rows that the window leaves out, and the load that may be in progress although it is full.
+	// assured bounds both the rows and the load that may be in progress although the window is full.
 	assured int
 	// share, unless it is 0, is the most that one caller may have. It is for calls that may be stuck, whose room does not come round to others.
 	share int

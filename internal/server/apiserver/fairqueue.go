@@ -55,7 +55,7 @@ type fairQueue struct {
 	keepsUp       bool
 	strainedUntil time.Time
 	pace          callPace
-	// ofVenues counts those of the rows in progress that are venues'. The window leaves them out while answers are prompt.
+	// ofVenues counts those of the rows in progress that are venues'. While answers are prompt they may go beyond the window, up to assured.
 	ofVenues int
 	prompt   bool
 	// load weighs the rows in progress by their cost. Calls begin while it is below proven, even if the window is full.
@@ -202,7 +202,7 @@ func (q *fairQueue) hasRoomAhead(rows int) bool {
 func (q *fairQueue) windowOpen() bool {
 	counted := q.inProgress - q.ahead + min(q.ahead, int(q.window)/2)
 	if q.prompt {
-		counted -= max(min(q.stored, storedWindows*int(q.window)), min(q.ofVenues, q.assured))
+		counted -= max(min(q.stored, storedWindows*int(q.window)), min(q.ofVenues, q.assured-int(q.window)))
 	}
 	return q.held < minWindow && (counted < int(q.window) || q.load < q.proven)
 }
