@@ -190,6 +190,9 @@ func (n *Network) TakesKinds() bool { return n.ProtocolVersion() >= 4 }
 // TakesCloses reports whether a trade may have a close, which makes it a repo.
 func (n *Network) TakesCloses() bool { return n.ProtocolVersion() >= 4 }
 
+// KeepsForwardSides reports whether an unmatched side with a distant settlement date waits until its trade's last day, though its trade date is too old by then.
+func (n *Network) KeepsForwardSides() bool { return n.ProtocolVersion() >= ForwardSidesVersion }
+
 // RefitsAfterSweeps reports whether a sweep after netting may credit any account, since what was excluded is then fitted again. Every fit is recorded, and cover has both accounts of each obligation that a sweep tries.
 func (n *Network) RefitsAfterSweeps() bool { return n.ProtocolVersion() >= 4 }
 

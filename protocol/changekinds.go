@@ -42,6 +42,8 @@ const (
 	tagRevokeIssuerKey     = 68
 	tagReleaseHolds        = 69
 	tagShutOut             = 70
+	tagSetWeekend          = 71
+	tagSetHoliday          = 72
 	tagSetOwner            = 73
 )
 
@@ -86,6 +88,8 @@ var changeKinds = [256]changeKind{
 	tagRevokeIssuerKey:     since(3, readRevokeIssuerKey),
 	tagReleaseHolds:        since(3, readReleaseHolds),
 	tagShutOut:             since(3, readShutOut),
+	tagSetWeekend:          since(4, readSetWeekend),
+	tagSetHoliday:          since(4, readSetHoliday),
 	tagSetOwner:            since(4, readSetOwner),
 }
 

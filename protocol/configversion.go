@@ -23,6 +23,8 @@ type amended struct {
 	recoveries [len(Groups)]uint32 // how many have been enacted
 	shutOut    [len(Groups)]bool
 
+	calendar calendar
+
 	switched *SetVersion // the latest, or nil
 	skipped  bool        // an amendment has had an UnknownChange
 

@@ -61,12 +61,12 @@ type Genesis struct {
 	Effort string `json:"effort"`
 	// DeadlineMS is how long the authorities first wait for receipts before they abort.
 	DeadlineMS int64 `json:"deadline_ms"`
-	// TradeDays is how many days old the trade date of a new obligation may be.
+	// TradeDays is how many open days old the trade date of a new obligation may be.
 	TradeDays int `json:"trade_days"`
 	// ObligationLimit is the most new obligations in one cycle to which a member can be a party.
 	// Each shard takes an equal part of them.
 	ObligationLimit int64 `json:"obligation_limit"`
-	// FailDays is for how many days after its settlement date an obligation is tried, unless its terms give a last day.
+	// FailDays is for how many open days after its settlement date an obligation is tried, unless its terms give a last day.
 	FailDays int `json:"fail_days"`
 	// DatedLimit is the most open obligations with a settlement date or a last day that a member can have
 	// signed. It can be a party to as many again from each venue.

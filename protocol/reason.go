@@ -29,12 +29,13 @@ const (
 	MissingSignature  Reason = "MISSING_SIGNATURE"
 	BadSignature      Reason = "BAD_SIGNATURE"
 
-	StaleTradeDate  Reason = "STALE_TRADE_DATE"
-	FutureTradeDate Reason = "FUTURE_TRADE_DATE"
-	TooLate         Reason = "TOO_LATE"
-	Forgotten       Reason = "FORGOTTEN" // neither an acknowledgement nor a refusal
-	Conflict        Reason = "CONFLICT"
-	Cancelled       Reason = "CANCELLED"
+	StaleTradeDate    Reason = "STALE_TRADE_DATE"
+	FutureTradeDate   Reason = "FUTURE_TRADE_DATE"
+	TooLate           Reason = "TOO_LATE"
+	NotASettlementDay Reason = "NOT_A_SETTLEMENT_DAY"
+	Forgotten         Reason = "FORGOTTEN" // neither an acknowledgement nor a refusal
+	Conflict          Reason = "CONFLICT"
+	Cancelled         Reason = "CANCELLED"
 
 	// These two are no refusals. The row is kept, and waits for the counterparty's.
 	Unmatched             Reason = "UNMATCHED"
@@ -138,12 +139,13 @@ var advice = map[Reason]string{
 	MissingSignature:  "A signature is missing; have each party sign, then send it again.",
 	BadSignature:      "A signature does not match; have each party sign these very terms for this network.",
 
-	StaleTradeDate:  "It is not saved, and the trade date is too old for a new obligation. The repair of a schedule that has run ahead could still let it in, so agree a current date only if this one is too old by your own calendar as well.",
-	FutureTradeDate: "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date, unless both parties have first had it cancelled.",
-	TooLate:         "It is not saved, and the open cycle closes after its time for acceptance or its last day, or would have its close due; agree later ones, and sign again under the same id and date.",
-	Forgotten:       "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
-	Conflict:        "An obligation with this identity and other terms is already saved, and stands. A different trade needs its own id. To correct this one, cancel it." + rebooking,
-	Cancelled:       "Both parties cancelled it." + rebooking,
+	StaleTradeDate:    "It is not saved, and the trade date is too old for a new obligation. The repair of a schedule that has run ahead could still let it in, so agree a current date only if this one is too old by your own calendar as well.",
+	FutureTradeDate:   "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date, unless both parties have first had it cancelled.",
+	TooLate:           "It is not saved, and the open cycle closes after its time for acceptance or its last day, or would have its close due; agree later ones, and sign again under the same id and date.",
+	NotASettlementDay: "It is not saved, and its settlement date or its last day is in the weekend or a holiday; agree an open day, which korvane calendar shows, and sign again under the same id and date.",
+	Forgotten:         "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
+	Conflict:          "An obligation with this identity and other terms is already saved, and stands. A different trade needs its own id. To correct this one, cancel it." + rebooking,
+	Cancelled:         "Both parties cancelled it." + rebooking,
 
 	Unmatched:             "This is not a refusal: the side is kept and shown to the counterparty, and nothing will settle until it is matched; ask for its status.",
 	CancellationRequested: "This is not a refusal: the request is kept, and changes nothing unless the counterparty asks too before the trade has ended; ask for its status.",
@@ -244,7 +246,7 @@ func (r Reason) Kept() bool { return r == Unmatched || r == CancellationRequeste
 func (r Reason) Provisional() bool {
 	switch r {
 	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, TooLate, VenueSuspended, NoMandate, SideExists, SideLimit, NotSaved,
-		FutureVersion, ModificationLimit, Vetoed:
+		FutureVersion, ModificationLimit, Vetoed, NotASettlementDay:
 		return true
 	}
 	return r.Dated()

@@ -25,11 +25,11 @@ const EarlyCancellationDays = 400
 // is open. It follows the schedule, and not a clock, so that all agree on it.
 func (n *Network) Window(cycle uint64) (earliest, latest Date) {
 	day := n.Day(cycle)
-	return day.AddDays(-n.TradeDays), day.AddDays(1)
+	return n.EarliestTradeDate(day), day.AddDays(1)
 }
 
 // RetentionCutoff returns the oldest trade date that must be remembered while the obligations of this
-// cycle, and of later ones, may lack their outcomes. It is a day before the cycle's window, so that
+// cycle, and of later ones, may lack their outcomes. It is the start of the window of the day before, so that
 // members have time to learn those outcomes. It is zero while there is nothing to forget.
 func (n *Network) RetentionCutoff(cycle uint64) Date {
 	day := n.Day(cycle)
@@ -44,7 +44,7 @@ func (n *Network) RetentionCutoff(cycle uint64) Date {
 // RetentionCutoffOn is RetentionCutoff for a cycle that closes on this day.
 func (n *Network) RetentionCutoffOn(day Date) Date {
 	first, _ := n.Window(1)
-	if retentionCutoff := day.AddDays(-n.TradeDays - 1); retentionCutoff > first {
+	if retentionCutoff := n.EarliestTradeDate(day.AddDays(-1)); retentionCutoff > first {
 		return retentionCutoff
 	}
 	return 0

@@ -116,7 +116,7 @@ func (n *Network) LastDayOf(t Timing, savedOn Date) Date {
 	if t.LastDay != 0 {
 		return t.LastDay
 	}
-	return max(t.SettlementDate.AddDays(n.FailDays), savedOn)
+	return max(n.AddOpenDays(t.SettlementDate, n.FailDays), savedOn)
 }
 
 // venueDatedShares gives a venue as many open dated obligations as 32 members could sign with each other.

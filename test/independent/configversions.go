@@ -41,6 +41,8 @@ const (
 	setVersion          = 64 // Its name is the bytes of the version, and of the list of those who are left behind.
 	recoverGroup        = 67 // These two also have all their bytes for a name.
 	shutOut             = 70
+	setWeekend          = 71 // So do these.
+	setHoliday          = 72
 	setOwner            = 73
 )
 
@@ -59,6 +61,7 @@ var changeKinds = [...]struct{ name, fields string }{
 	setTotal:   {"total", "wu"},
 	setOwner:   {"owner", "t"},
 	setVersion: {"protocol version", "t"}, recoverGroup: {"recovery", "t"}, shutOut: {"shut out", "t"},
+	setWeekend: {"weekend", "t"}, setHoliday: {"holiday", "t"},
 }
 
 type change struct {
@@ -180,6 +183,8 @@ type configVersion struct {
 	carry               uint64
 	exclusion           string
 	halted              bool
+	weekend             int // a bit for each day, from Sunday
+	holidays            []uint32
 	repairs             uint64 // of the schedule, so far
 	// From the cut-off of baseCycle, which is baseMS, cycles last cycleMS.
 	baseCycle       uint64
@@ -272,6 +277,8 @@ func (n *network) after(old *configVersion, m motion, since uint64) (*configVers
 			ed.repairs++
 			ed.baseCycle = since - 1
 			ed.baseMS = cutoff - ed.cycleMS
+		case setWeekend, setHoliday:
+			possible = ed.changeCalendar(c)
 		case releaseReservations:
 			possible = member
 		case admitVenue:

@@ -165,16 +165,20 @@ func (r *run) admitAndList(dice *rand.Rand) {
 // barAndLift first raises the limit of carrying, so that something is sure to be carried into the suspension.
 func (r *run) barAndLift(dice *rand.Rand) {
 	ward, carry := pick(dice, wards), r.known().latest().carry
-	r.enact(r.ctx, dice, change{kind: setCarry, number: 1000})
+	holiday := r.lateHoliday()
+	r.enact(r.ctx, dice, holiday.with(1, change{kind: setCarry, number: 1000})...)
 	saved := []*pb.Obligation{r.obligation(ward, rich[1], securities[0], 1, 1<<50), r.obligation(rich[1], rich[2], wardBond, 1<<50, 1)}
 	saved = append(saved, r.forLater(r.obligation(ward, rich[1], securities[0], 1, 1)), r.forLater(r.obligation(rich[1], rich[2], wardBond, 1, 1)))
+	saved = append(saved, holiday.before(ward)...)
 	r.submit(ward, saved...)
-	r.enact(r.ctx, dice, change{kind: suspend, name: ward}, change{kind: delist, name: wardBond}, change{kind: setCarry, number: carry})
+	r.enact(r.ctx, dice, holiday.with(2, change{kind: suspend, name: ward}, change{kind: delist, name: wardBond}, change{kind: setCarry, number: carry})...)
+	holiday.during()
 	refused := []*pb.Obligation{r.obligation(rich[1], ward, securities[0], 1, 1), r.obligation(rich[1], rich[2], wardBond, 1, 1)}
 	r.submit(ward, slices.Concat(saved, refused)...)
 	r.request(r.reservation(dice, ward, cash, 1))
 	sleep(r.ctx, upTo(dice, cycle))
-	r.enact(r.ctx, dice, change{kind: reinstate, name: ward}, change{kind: list, name: wardBond, number: wardFaceValue})
+	r.enact(r.ctx, dice, holiday.with(3, change{kind: reinstate, name: ward}, change{kind: list, name: wardBond, number: wardFaceValue})...)
+	holiday.after()
 	r.submit(ward, append(refused, r.obligation(rich[1], rich[2], securities[0], 1, 1))...)
 }
 
@@ -309,7 +313,7 @@ func mayChange(response proto.Message) bool {
 		}
 	}
 	return slices.ContainsFunc(refusals, func(r *pb.Refusal) bool {
-		return isBar(r.GetReason()) || dated(r.GetReason()) || r.GetReason() == "NO_MANDATE"
+		return isBar(r.GetReason()) || dated(r.GetReason()) || r.GetReason() == "NO_MANDATE" || r.GetReason() == closedDay
 	})
 }
 

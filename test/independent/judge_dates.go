@@ -43,7 +43,7 @@ func (j *judge) beforeItsDate(t *trade, cycle uint64) bool {
 
 // lastDay returns that of a dated obligation. No motion of the load changes fail_days.
 func (j *judge) lastDay(t *trade) uint32 {
-	return cmp.Or(t.saved.LastDay, max(daysAfter(t.saved.SettlementDate, int(j.net.FailDays)), j.net.dayOf(t.first)))
+	return cmp.Or(t.saved.LastDay, max(j.net.configVersionOf(t.first).openDaysAfter(t.saved.SettlementDate, j.net.FailDays), j.net.dayOf(t.first)))
 }
 
 // endsLastDay reports whether a cycle is the last that can try a dated obligation.
@@ -78,6 +78,8 @@ func (j *judge) datedEnding(t *trade) {
 	}
 	reason, last := s.Refusal.GetReason(), j.lastDay(t)
 	j.hold(notEarly, "no cycle before its settlement date settles it, or rejects it for a shortfall", struck(s) || !j.beforeItsDate(t, s.Cycle), o, s)
+	j.saw(triedToTheEnd, "closed days put its last day off", o.LastDay == 0 && last > max(daysAfter(o.SettlementDate, int(j.net.FailDays)), j.net.dayOf(t.first)))
+	j.saw(triedToTheEnd, "its date was closed after it was saved", j.net.configVersionOf(s.Cycle+1).closedTo(o) != "" && reason != "CANCELLED")
 	j.saw(notEarly, "it waited, and ended before its date as "+reason, s.Cycle > t.first && j.waits(t, s.Cycle))
 	j.saw(notEarly, "it waited, fell due, and ended as "+cmp.Or(reason, "settled"), j.waits(t, t.first) && !j.waits(t, s.Cycle))
 	j.hold(triedToTheEnd, "it ends by its last day, and only that day's last cycle rejects it for a shortfall",

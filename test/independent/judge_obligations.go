@@ -122,7 +122,7 @@ func (j *judge) submissions() {
 					j.hold(retriesSame, "a conflict is with saved terms, and says which differ",
 						t.saved != nil && a.Differs != 0 && a.Differs == differences(o, t.saved), x.entry, o, "differs", a.Differs, "from", t.saved)
 				})
-			case isBar(reasonOf(a)) || reasonOf(a) == "KEY_REPLACED":
+			case isBar(reasonOf(a)) || reasonOf(a) == "KEY_REPLACED" || reasonOf(a) == closedDay:
 				afterwards = append(afterwards, func() { j.barred(x.entry, o, reasonOf(a), proof.number, j.inForce(born[proof.slot], x.Got)) })
 			case reasonOf(a) == "NO_MANDATE":
 				afterwards = append(afterwards, func() { j.unmandated(x.entry, o, proof.number, born[proof.slot]) })
@@ -186,7 +186,9 @@ func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
 
 // straggled checks that a shard has put off only a row which something had refused, and had stopped refusing by then.
 func (j *judge) straggled(e *entry, o *pb.Obligation) {
-	refuses := func(ed *configVersion) bool { return cmp.Or(ed.checkAsset(o.Isin), ed.barsObligation(o)) != "" }
+	refuses := func(ed *configVersion) bool {
+		return cmp.Or(ed.checkAsset(o.Isin), ed.barsObligation(o), ed.closedTo(o)) != ""
+	}
 	mandated := func(member string) bool {
 		return slices.ContainsFunc(j.grantsDuring(member, o.Venue, j.trades[identityOf(o)].firstSent, e.Got), func(g *grant) bool { return g != nil && !g.Revoke })
 	}
@@ -226,7 +228,7 @@ func (j *judge) tradeDate(e *entry, o *pb.Obligation, reason string) {
 	case o.TradeDate > day(2):
 		j.hold(badInput, rule, reason == "FUTURE_TRADE_DATE", e, o, reason)
 	case o.TradeDate > day(-j.net.TradeDays) && o.TradeDate <= day(0):
-		j.hold(badInput, rule, slices.Contains([]string{"", "CONFLICT", "KEY_REPLACED", "NO_MANDATE", "TOO_LATE", "NOT_SAVED"}, reason) || isBar(reason), e, o, reason)
+		j.hold(badInput, rule, slices.Contains([]string{"", "CONFLICT", "KEY_REPLACED", "NO_MANDATE", "TOO_LATE", "NOT_SAVED", closedDay}, reason) || isBar(reason), e, o, reason)
 	}
 }
 

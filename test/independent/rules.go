@@ -174,9 +174,10 @@ func (ed *configVersion) barsObligation(o *pb.Obligation) string {
 	return cmp.Or(ed.bars(movedSecurity(o), o.Buyer, o.Seller), unless(!ed.barred[o.Venue], "VENUE_SUSPENDED"))
 }
 
-// barsRow is barsObligation for a row that may be a cancellation. From version 3 that is barred only if both its parties are.
+// barsRow is barsObligation for a row that may be a cancellation. From version 3 that is barred only if both its parties are. Any other must also name open days.
 func (n *network) barsRow(ed *configVersion, o *pb.Obligation, cancels bool) string {
-	return unless(cancels && n.protocolVersion(ed.since) >= 3 && !(ed.barred[o.Buyer] && ed.barred[o.Seller]), ed.barsObligation(o))
+	bar := unless(cancels && n.protocolVersion(ed.since) >= 3 && !(ed.barred[o.Buyer] && ed.barred[o.Seller]), ed.barsObligation(o))
+	return cmp.Or(bar, unless(cancels, ed.closedTo(o)))
 }
 
 // strikesVenue reports whether a venue is suspended, or was by this version's motion, even if that also reinstated it.

@@ -57,6 +57,8 @@ func matter(change protocol.Change) any {
 		return protocol.ReplaceVenueKey{Venue: c.Venue}
 	case protocol.SetVenueLimit:
 		return protocol.SetVenueLimit{Venue: c.Venue}
+	case protocol.SetHoliday:
+		return protocol.SetHoliday{Day: c.Day}
 	case protocol.SetTotal:
 		return protocol.SetTotal{Total: c.Total}
 	case protocol.SetWeight:

@@ -180,7 +180,9 @@ func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search)
 			key = longKey(key, row)
 		}
 		a.scratch = wire.AppendUint(a.scratch[:0], s.numberOfRow(i))
-		s.records.Put(key, a.scratch)
+		if !s.Forgotten(row.TradeDate) { // Forward sides may match after that.
+			s.records.Put(key, a.scratch)
+		}
 		lasting = s.keepIfLasting(row)
 		s.takePlaces(row)
 	}

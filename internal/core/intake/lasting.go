@@ -14,13 +14,13 @@ func lastingKey(row *Row) []byte {
 	return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(key, row.Buyer), row.Seller), row.Venue), row.TradeID...)
 }
 
-// lastDayIfLasting reports whether a trade that is saved now may be tried later than one without dates can be saved.
+// lastDayIfLasting reports whether a trade that is saved now may be tried later than one without dates can be saved, or is matched from forward sides.
 func (s *Shard) lastDayIfLasting(row *Row) (lastDay protocol.Date, lasting bool) {
 	if !row.hasDates() {
 		return 0, false
 	}
 	lastDay = s.net.LastDayOf(row.Timing.OfPart(1), s.net.Day(s.Open())) // No open outlasts its close.
-	return lastDay, lastDay > row.TradeDate.AddDays(s.net.TradeDays)
+	return lastDay, lastDay > s.net.LastDayToSave(row.TradeDate) || s.isForward(row)
 }
 
 // keepIfLasting copies such a trade as it is saved.

@@ -206,6 +206,7 @@ const (
 	withdrawSideEarly            // It ends a side whose trade date has not come.
 	attachSideEarly              // It is noted as a retry of a trade that was cancelled before its date.
 	keepProviso                  // It is the next version of a signer's proviso.
+	spendID                      // It only keeps a forward side with its id from ever matching.
 )
 
 // A sideRuling is what is to be done with a one-sided row.
@@ -231,7 +232,11 @@ func (s *Shard) judgeOneSided(row *Row, trail *sideTrail, signedIn uint32, earli
 	}
 	switch row.Kind {
 	case protocol.SideRow, protocol.WithdrawalRow:
-		return s.judgeSide(row, trail, signedIn, earliest, latest)
+		ruling := s.judgeSide(row, trail, signedIn, earliest, latest)
+		if s.spendsID(row, &ruling) {
+			ruling.effect = spendID
+		}
+		return ruling
 	case protocol.CancellationRequestRow:
 		return s.judgeRequest(row, signedIn)
 	case protocol.ModificationRow:
@@ -250,7 +255,7 @@ func (s *Shard) judgeSide(row *Row, trail *sideTrail, signedIn uint32, earliest,
 	case row.Side.Marked() && !s.net.TakesMarkedSides():
 		return refuseSide(protocol.ObligationLimit) // Whoever checked it knew of a switch that this shard reaches only at its cut.
 	case !remembered:
-		return refuseSide(protocol.Forgotten)
+		return s.judgeForgotten(row, trail, signedIn, earliest, latest)
 	case row.Kind == protocol.WithdrawalRow:
 		return s.judgeWithdrawal(row, trail, &history, earliest, latest)
 	case history.taken() || history.ended():
@@ -284,13 +289,11 @@ func (s *Shard) judgeNewSide(row *Row, trail *sideTrail, signedIn uint32, earlie
 		return s.judgeLateSide(row, trade, early)
 	}
 	var differs protocol.TermSet
-	if row.TradeID == "" {
-		ruling.opposite = s.inBands(row)
-	} else if opposite := s.inSlot(row, trail.slot, row.Side.From.Other()); opposite.handle != 0 {
-		ruling.opposite = opposite
-		differs = s.mismatch(row, &opposite.Row)
-	}
+	ruling.opposite, differs = s.counterpartOf(row, trail)
 	matches := ruling.opposite.handle != 0 && differs == 0
+	if matches && s.matching.unmatched.at(ruling.opposite.handle).forward {
+		earliest = 0
+	}
 	// The limit of obligations is the last that refusal looks at, and a side that stays unmatched is no obligation.
 	switch reason := s.refusal(row, signedIn, earliest, latest); {
 	case reason != protocol.OK && reason != protocol.ObligationLimit:
@@ -311,6 +314,18 @@ func (s *Shard) judgeNewSide(row *Row, trail *sideTrail, signedIn uint32, earlie
 		return refuseSide(protocol.ObligationLimit)
 	}
 	return sideRuling{answer: protocol.Answer{Reason: protocol.Unmatched, Differs: differs.ToldTo(row.Timing)}, effect: keepSide}
+}
+
+// counterpartOf returns the side that a new one would match, or else the opposite one under its trade id, with the terms in which that differs.
+func (s *Shard) counterpartOf(row *Row, trail *sideTrail) (opposite waitingSide, differs protocol.TermSet) {
+	if row.TradeID == "" {
+		return s.inBands(row), 0
+	}
+	opposite = s.inSlot(row, trail.slot, row.Side.From.Other())
+	if opposite.handle != 0 {
+		differs = s.mismatch(row, &opposite.Row)
+	}
+	return opposite, differs
 }
 
 // judgeLateSide judges a new side whose trade id is saved already.
@@ -342,7 +357,7 @@ func (s *Shard) judgeWithdrawal(row *Row, trail *sideTrail, history *sideHistory
 	case history.ended(), history.taken() && !s.waits(trail.waiting):
 		return sideRuling{}
 	case history.taken():
-	case row.TradeDate < earliest:
+	case row.TradeDate < earliest && !s.mayMatchLate(row):
 		return refuseSide(protocol.StaleTradeDate)
 	case row.TradeDate > latest && !s.net.TakesProvisos():
 		return refuseSide(protocol.FutureTradeDate)
@@ -402,6 +417,11 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 	a.indexes = append(a.indexes, uint32(s.saved))
 	trail := s.matching.nextTrail(!maybeSaved && !a.taken.mayHave(a.key(i)))
 	ruling := s.judgeOneSided(row, trail, a.batch.ConfigVersion, a.earliest, a.latest)
+	// A side's expiry is fixed as it is kept, and the calendar may since have let its counterpart in for longer.
+	for ruling.effect == matchSide && s.net.KeepsForwardSides() && !s.waits(ruling.opposite.handle) {
+		s.dropExpiredFrom(ruling.opposite.handle)
+		ruling = s.judgeOneSided(row, trail, a.batch.ConfigVersion, a.earliest, a.latest)
+	}
 	if (ruling.effect == keepSide || ruling.effect == matchSide) && s.straggles(row, a.batch.Came) {
 		ruling = refuseSide(protocol.NotReady)
 	}
@@ -422,6 +442,9 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 		s.endEarly(row, trail, nil)
 	case attachSideEarly:
 		s.endEarly(row, trail, &ruling.answer)
+	case spendID:
+		s.putEnd(sideKeyOf(s.net, row).record(keySpentSide), ruling.answer)
+		s.matching.noteWritten(row.sender(), 1)
 	case keepProviso:
 		s.keepProviso(row, a.key(i))
 	case keepRequest:
@@ -443,6 +466,10 @@ func (s *Shard) keep(row *Row, trail *sideTrail, number rowNumber, signedIn uint
 	u := waitingAs(s.net, row, trail.slot, signedIn)
 	u.number = number
 	u.expiresMS = s.expiryOf(row)
+	u.forward = s.isForward(row)
+	if u.forward {
+		s.keepForward(row, &u)
+	}
 	if expired := m.unmatched.inSlot(u.spot); expired != 0 && row.TradeID != "" {
 		s.drop(expired)
 	}

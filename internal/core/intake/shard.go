@@ -16,8 +16,10 @@ import (
 
 // The first byte of each kind of record.
 const (
+	keySpentSide   = 'B' // a side that was withdrawn, or a forward one that has ended unmatched: the answer that it has for good
 	keyBatchEvents = 'E' // a batch's number: what it did to sides, and its requests to cancel
 	keyCutEvents   = 'F' // a closed cycle: the sides that expired with its cut
+	keyForwardRow  = 'Y' // the number of a forward side that was kept: its signed row
 	keyEarlyDate   = 'a' // a trade date: some row of that date has an early mark
 	keyBatch       = 'b' // a batch's hash: it has been answered
 	keyCycle       = 'c' // a closed cycle: its span
@@ -42,6 +44,7 @@ const (
 	keyVersion     = 'v' // a Ref, a party and a version of its conditions: the modification that replaced it
 	keyCarriedSide = 'w' // the number of a side that waited at the switch from version 1: its signed row
 	keyCancelled   = 'x' // a Ref: when its cancellation was saved
+	keyForwardSide = 'y' // a forward side that was kept: its cycle, its number and the last day of its wait
 	keyEarlySide   = 'z' // a side: when it was withdrawn or acknowledged, before its trade date came
 )
 

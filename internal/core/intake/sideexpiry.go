@@ -29,13 +29,21 @@ func (m *matching) atMost(sides int) int {
 	return sides
 }
 
+// lastDayToWait returns the last day on which a side that is kept now can be matched.
+func (s *Shard) lastDayToWait(row *Row) protocol.Date {
+	lastDay := s.net.LastDayToSave(row.TradeDate)
+	if s.isForward(row) {
+		lastDay = max(lastDay, s.net.LastDayOf(row.Timing, 0))
+	}
+	if row.Timing.LastDay != 0 {
+		return min(lastDay, row.Timing.LastDay)
+	}
+	return lastDay
+}
+
 // expiryOf returns the latest cut-off of a cycle for which a side can be saved, by its trade date and its timing.
 func (s *Shard) expiryOf(row *Row) int64 {
-	lastDay := row.TradeDate.AddDays(s.net.TradeDays)
-	if row.Timing.LastDay != 0 {
-		lastDay = min(lastDay, row.Timing.LastDay)
-	}
-	ms := lastDay.AddDays(1).Midnight().UnixMilli() - 1
+	ms := s.lastDayToWait(row).AddDays(1).Midnight().UnixMilli() - 1
 	if row.Timing.AcceptByMS != 0 {
 		ms = min(ms, int64(row.Timing.AcceptByMS))
 	}
@@ -52,7 +60,7 @@ func (s *Shard) live(u *unmatchedSide) bool {
 
 // ended reports whether something other than the clock has ended a side.
 func (s *Shard) ended(u *unmatchedSide) bool {
-	return s.Forgotten(u.date) || u.keyReplaced(s.net) || s.matching.unmatched.lapseOf(u) >= 0
+	return s.Forgotten(u.date) && !u.forward || u.keyReplaced(s.net) || s.matching.unmatched.lapseOf(u) >= 0
 }
 
 // waits reports whether there is such a side, and it is live.
@@ -81,8 +89,6 @@ func (s *Shard) dropReleased(most int) {
 }
 
 // dropExpired takes some sides that are no longer live out of memory, before a batch of so many rows.
-//
-// A side that has outlived its time can match nothing meanwhile: any side with the same date and timing is too late as well.
 func (s *Shard) dropExpired(rows int) {
 	m := &s.matching
 	if m.sweptIn != s.net.ConfigVersion {
@@ -134,6 +140,7 @@ func (s *Shard) sweepSides(before protocol.Date) {
 	}
 	m.sweepFrom = 1
 	s.sweepOn(math.MaxInt, droppedAtOnce)
+	s.renewForwardPages()
 	if m.whole != nil {
 		m.sweptIn = s.net.ConfigVersion
 	}

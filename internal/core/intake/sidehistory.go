@@ -159,7 +159,10 @@ func (s *Shard) historyOf(row *Row, trail *sideTrail) (h sideHistory, remembered
 	}
 	key := sideKeyOf(s.net, row)
 	if s.Forgotten(row.TradeDate) {
-		return s.lastingSide(key)
+		if matched, found := s.lastingSide(key); found {
+			return matched, true
+		}
+		return s.forwardSide(key, trail)
 	}
 	if early, found := s.endedEarly(key, trail); found {
 		return early, true
@@ -185,11 +188,20 @@ func (s *Shard) historyOf(row *Row, trail *sideTrail) (h sideHistory, remembered
 	if trail.waiting != 0 || m.whole == nil && s.findMatch(row, number, trail, &h) || !copied && !trail.indexed {
 		return h, true
 	}
-	h.answer, _ = machine.Lookup(s.records, key.record(keySideEnd), func(r *wire.Reader) protocol.Answer {
+	h.readEnd(s.records, key.record(keySideEnd))
+	return h, true
+}
+
+// readEnd takes the answer that a side has for good, if there is such a record.
+func (h *sideHistory) readEnd(records machine.Records, key []byte) {
+	h.answer, _ = machine.Lookup(records, key, func(r *wire.Reader) protocol.Answer {
 		h.endedIn = r.Uint()
 		return readAnswer(r)
 	})
-	return h, true
+}
+
+func (s *Shard) putEnd(key []byte, answer protocol.Answer) {
+	s.records.Put(key, appendAnswer(answer, wire.AppendUint(nil, s.Open())))
 }
 
 // numberUnder returns the number of a row that a record has, or 0.
@@ -261,7 +273,7 @@ func (s *Shard) take(trail *sideTrail, row *Row, number rowNumber) {
 	c := &s.matching.screened
 	c.scratch = wire.AppendUint(c.scratch[:0], number)
 	switch {
-	case s.matching.whole != nil && row.Kind == protocol.WithdrawalRow, trail.indexed:
+	case s.matching.whole != nil && row.Kind == protocol.WithdrawalRow, trail.indexed, s.Forgotten(row.TradeDate):
 	case s.matching.whole != nil:
 		s.records.Put(sideKeyOf(s.net, row).record(keySide), row.append(wire.AppendUint(nil, s.Open()), 0))
 	case trail.crowded:
@@ -277,7 +289,12 @@ func (s *Shard) take(trail *sideTrail, row *Row, number rowNumber) {
 // end gives a side the answer that it has for good. If that is an acknowledgement, its trade must have been saved.
 func (s *Shard) end(waiting handle, side *Row, answer protocol.Answer) {
 	key := sideKeyOf(s.net, side)
-	s.records.Put(key.record(keySideEnd), appendAnswer(answer, wire.AppendUint(nil, s.Open())))
+	if !s.Forgotten(side.TradeDate) {
+		s.putEnd(key.record(keySideEnd), answer)
+	}
+	if side.Kind == protocol.WithdrawalRow && s.net.KeepsForwardSides() || s.isForward(side) {
+		s.putEnd(key.record(keySpentSide), answer)
+	}
 	s.keepSideIfLasting(key, side, answer)
 	if waiting != 0 {
 		s.drop(waiting)

@@ -168,11 +168,21 @@ func (p *sidePages) appendSides(b []byte, page *sidePage) []byte {
 		}
 		u := p.of.at(h)
 		b = wire.AppendInt(wire.AppendInt(wire.AppendUint(b, u.number-before.number), u.expiresMS-before.expiresMS), int64(u.date)-int64(before.date))
-		b = append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, u.sender), u.counterparty), u.from), u.place[:]...)
+		b = append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, u.sender), u.counterparty), u.flags()), u.place[:]...)
 		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, u.signedIn), u.cash), u.tolerance)
 		before = u
 	}
 	return b
+}
+
+// flagForward is added to the party of a forward side.
+const flagForward = 4
+
+func (u *unmatchedSide) flags() protocol.Party {
+	if u.forward {
+		return u.from | flagForward
+	}
+	return u.from
 }
 
 func readSides(r *wire.Reader, sides []unmatchedSide) []unmatchedSide {
@@ -183,7 +193,9 @@ func readSides(r *wire.Reader, sides []unmatchedSide) []unmatchedSide {
 		u.date += protocol.Date(r.Int())
 		u.sender = protocol.Member(r.Uint32())
 		u.counterparty = protocol.Member(r.Uint32())
-		u.from = readParties(r)
+		flags := protocol.Party(r.UpTo(uint64(protocol.BothParties | flagForward)))
+		u.from = flags &^ flagForward
+		u.forward = flags&flagForward != 0
 		copy(u.place[:], r.Take(len(u.place)))
 		u.signedIn = r.Uint32()
 		u.cash = uint16(r.UpTo(bandWidth))

@@ -62,8 +62,11 @@ func (l *layout) side(records machine.Records, number int, signed bool) (row Row
 	return row
 }
 
-// carriedSide returns a side that was waiting at the switch from version 1.
+// carriedSide returns a side that has a copy outside its batch: a forward one that was kept, or one that was waiting at the switch from version 1.
 func carriedSide(records machine.Records, number rowNumber) (Row, bool) {
+	if row, forward := machine.Lookup(records, numberKey(keyForwardRow, uint64(number)), readSigned); forward {
+		return row, true
+	}
 	return machine.Lookup(records, numberKey(keyCarriedSide, uint64(number)), readSigned)
 }
 

@@ -67,7 +67,7 @@ func (s *Shard) straggles(row *Row, came Moment) bool {
 		}
 	}
 	lifted := &s.answering.lifted
-	return came.Cycle < s.Open() && (row.TradeDate > lifted.latestDate ||
+	return came.Cycle < s.Open() && (row.TradeDate > lifted.latestDate || lifted.days && row.Timing.Dated() ||
 		lifted.members[row.Buyer] || lifted.members[row.Seller] || lifted.securities[row.Security] || lifted.venues[row.Venue])
 }
 
@@ -75,6 +75,8 @@ func (s *Shard) straggles(row *Row, came Moment) bool {
 type lifts struct {
 	// latestDate is the latest trade date of that cycle.
 	latestDate protocol.Date
+	// days says that a closed day may have been opened.
+	days       bool
 	members    map[protocol.Member]bool
 	securities map[protocol.Asset]bool
 	venues     map[protocol.Venue]bool
@@ -100,6 +102,10 @@ func (s *Shard) liftsSince(cycle uint64) (l lifts) {
 			case protocol.Reinstate:
 				member, _ := s.net.Member(c.Member)
 				l.members[member] = true
+			case protocol.SetWeekend:
+				l.days = true
+			case protocol.SetHoliday:
+				l.days = l.days || !c.Closed
 			case protocol.List:
 				security, _ := s.net.Asset(c.ISIN)
 				l.securities[security] = true

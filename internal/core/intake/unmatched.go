@@ -70,6 +70,8 @@ type unmatchedSide struct {
 	inHeap                  uint32
 	inPage                  uint16
 	marks                   sideMarks
+	// forward says that it may outlast its trade date (forward.go).
+	forward bool
 }
 
 // sideMarks are all that can change in a side while it waits.
@@ -95,10 +97,12 @@ type unmatchedSides struct {
 	counted, released expiryHeap
 	// The sides that each of these has ended keep queues of their own, which no search finds.
 	lapses []lapse
+	// forward counts the forward sides of each trade date that has any.
+	forward map[protocol.Date]int
 }
 
 func newUnmatchedSides() *unmatchedSides {
-	b := &unmatchedSides{buckets: make([]handle, 1)}
+	b := &unmatchedSides{buckets: make([]handle, 1), forward: map[protocol.Date]int{}}
 	b.counted.of = b
 	b.released.of = b
 	b.pages = sidePages{of: b, all: []*sidePage{{}}}
@@ -206,6 +210,9 @@ func (b *unmatchedSides) link(side unmatchedSide) handle {
 		b.bySender = append(b.bySender, make([]sideList, missing)...)
 	}
 	b.bySender[u.sender].add(b, h)
+	if u.forward {
+		b.forward[u.date]++
+	}
 	b.count(h)
 	return h
 }
@@ -252,6 +259,12 @@ func (b *unmatchedSides) remove(h handle) {
 	b.uncount(u)
 	b.bySender[u.sender].remove(b, h)
 	b.pages.remove(u)
+	if u.forward {
+		b.forward[u.date]--
+		if b.forward[u.date] == 0 {
+			delete(b.forward, u.date)
+		}
+	}
 	switch link := b.linkTo(u); {
 	case u.younger == h:
 		*link = u.chained

@@ -85,6 +85,8 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.FutureTradeDate
 	case s.tooLate(row), s.closesTooSoon(row):
 		return protocol.TooLate
+	case row.Kind != protocol.CancellationRow && s.net.ClosedDateIn(&row.Timing) != 0: // The day may be opened again, so a cancellation must get through.
+		return protocol.NotASettlementDay
 	case bundled && (s.mayBeTooLate(row) || s.overVenueLimit(row) || s.lacksPlaces(row)):
 		return protocol.VenueLimit
 	case !bundled && (s.mayBeTooLate(row) || s.overLimit(row) || s.lacksPlaces(row) && row.Kind != protocol.CancellationRow):

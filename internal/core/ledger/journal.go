@@ -210,7 +210,7 @@ func (l *Ledger) Filed() uint64 { return l.journal.filed.Load() }
 // isTooOld reports whether the cycle of a turn may be archived by tomorrow, when a statement opens with the balances
 // of the cycle that has just settled. That happens only if cycles are long.
 func (l *Ledger) isTooOld(turn uint64) bool {
-	return l.net.Day(max(turn, 1)).AddDays(l.net.TradeDays) < l.net.Day(l.settled)
+	return l.net.Day(max(turn, 1)) < l.net.EarliestTradeDate(l.net.Day(l.settled))
 }
 
 // lastBalanced returns the last cycle up to this one in which it was the member's turn, or 0.

@@ -51,7 +51,7 @@ func (d *runningDate) advance(net *protocol.Network, ordered protocol.Date, now 
 	cycle := time.Duration(net.CycleMS) * time.Millisecond
 	agreed := time.UnixMilli(net.Origin)
 	if ordered != 0 {
-		agreed = ordered.AddDays(net.TradeDays + 1).Midnight().Add(-cycle)
+		agreed = net.LastDayToSave(ordered.AddDays(-1)).AddDays(2).Midnight().Add(-cycle)
 	}
 	if d.at.Before(agreed) {
 		d.at = agreed

@@ -276,11 +276,11 @@ func find(shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) findin
 		return finding{refusal: apiserver.Sure(net, authToken, reason)}
 	}
 	first, row, saved := shard.FindRow(id)
-	if !saved && shard.Forgotten(id.TradeDate) {
-		return finding{forgotten: true}
-	}
 	if !saved {
 		sides, differ := shard.WaitingUnder(id)
+		if sides == 0 && shard.Forgotten(id.TradeDate) { // A forward side may outlast its date.
+			return finding{forgotten: true}
+		}
 		if differ&protocol.TermCloseMS != 0 && !authToken.ReadsRepos {
 			differ = differ.ToldTo(protocol.Timing{})
 		}

@@ -1,0 +1,237 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"korvane.example/korvane/internal/base/wire"
+)
+
+// The calendar says which days are open. It decides which dates a new trade may name, and how fail_days and trade_days count.
+// It never decides what a cycle tries. If a holiday paused a purchase, a sale that relied on it could fail on its last day.
+
+// A Weekend is the days of the week that are closed. Sunday is its lowest bit.
+type Weekend uint8
+
+const wholeWeek Weekend = 1<<7 - 1
+
+// Days lists them, from Monday.
+func (w Weekend) Days() (days []time.Weekday) {
+	for i := range time.Weekday(7) {
+		if day := (i + time.Monday) % 7; w&(1<<day) != 0 {
+			days = append(days, day)
+		}
+	}
+	return days
+}
+
+// String names the days, as in "Saturday, Sunday".
+func (w Weekend) String() string {
+	var names []string
+	for _, day := range w.Days() {
+		names = append(names, day.String())
+	}
+	return strings.Join(names, ", ")
+}
+
+// A dayNumber counts days from 1 January 1970, which was a Thursday.
+type dayNumber int64
+
+const daySeconds = 24 * 60 * 60
+
+func (d Date) number() dayNumber { return dayNumber(d.Midnight().Unix() / daySeconds) }
+
+func (d dayNumber) date() Date { return DateOf(time.Unix(int64(d)*daySeconds, 0)) }
+
+func (d dayNumber) weekday() time.Weekday { return (time.Weekday(d%7) + 7 + time.Thursday) % 7 }
+
+type calendar struct {
+	// inUse says that some motion has changed the calendar.
+	inUse   bool
+	weekend Weekend
+	// weekendSince has the day from which each day of the week was first in the weekend, or zero.
+	weekendSince [7]dayNumber
+	// holidays is false for one that has been taken back.
+	holidays versionedMap[dayNumber, bool]
+}
+
+func (c *calendar) closed(d dayNumber) bool {
+	return c.weekend&(1<<d.weekday()) != 0 || c.holidays.entries[d]
+}
+
+// everClosed is the test for a trade date's age. No motion reaches a day that has passed, so no date that was too old becomes young again.
+// A day that is opened again still does not count, so no identity is forgotten sooner than was known when its trade was saved.
+func (c *calendar) everClosed(d dayNumber) bool {
+	_, holiday := c.holidays.entries[d]
+	since := c.weekendSince[d.weekday()]
+	return holiday || since != 0 && since <= d
+}
+
+// count goes on from a date by so many days that are not skipped, or back if that is negative. Skipping takes it no further than MaxDays.
+func (c *calendar) count(from Date, days int, skips func(*calendar, dayNumber) bool) Date {
+	if !c.inUse || max(days, -days) >= MaxDays {
+		return from.AddDays(days)
+	}
+	day, step := from.number(), 1
+	if days < 0 {
+		step = -1
+	}
+	for gone := 0; days != 0 && gone < MaxDays; gone++ {
+		day += dayNumber(step)
+		if !skips(c, day) {
+			days -= step
+		}
+	}
+	return day.date()
+}
+
+// IsOpenDay reports whether a date is neither in the weekend nor a holiday.
+func (n *Network) IsOpenDay(d Date) bool { return !n.calendar.inUse || !n.calendar.closed(d.number()) }
+
+// AddOpenDays returns the date so many open days later, such as the settlement date of a trade for T+2. Closed days take it no further than MaxDays.
+func (n *Network) AddOpenDays(d Date, days int) Date {
+	return n.calendar.count(d, days, (*calendar).closed)
+}
+
+// EarliestTradeDate returns the oldest trade date that a new trade may have on a day.
+func (n *Network) EarliestTradeDate(day Date) Date {
+	return n.calendar.count(day, -n.TradeDays, (*calendar).everClosed)
+}
+
+// LastDayToSave returns the last day on which a new trade may have a trade date, unless a motion closes more days before then.
+func (n *Network) LastDayToSave(tradeDate Date) Date {
+	return n.calendar.count(tradeDate, n.TradeDays, (*calendar).everClosed)
+}
+
+// ClosedDateIn returns a trade's settlement date or else its last day, if that is closed, and otherwise zero. A repo may close on any day.
+func (n *Network) ClosedDateIn(t *Timing) Date {
+	for _, date := range [...]Date{t.SettlementDate, t.LastDay} {
+		if date != 0 && !n.IsOpenDay(date) {
+			return date
+		}
+	}
+	return 0
+}
+
+// Weekend returns the days of the week that are closed.
+func (n *Network) Weekend() Weekend { return n.calendar.weekend }
+
+// Holidays returns those from a date on, in order.
+func (n *Network) Holidays(from Date) (holidays []Date) {
+	for day, closed := range n.calendar.holidays.entries {
+		if closed && day.date() >= from {
+			holidays = append(holidays, day.date())
+		}
+	}
+	slices.Sort(holidays)
+	return holidays
+}
+
+// ForwardSidesVersion is the first protocol version in which the side of a forward trade outlasts its trade date.
+const ForwardSidesVersion = 4
+
+// IsForward reports whether a trade settles so long after its trade date that its unmatched sides must outlast that date.
+// The answer is the same in every configuration version in which such a side can be new. It is false for a date of which
+// an earlier protocol version could have taken sides, since that version keeps too little of them.
+func (n *Network) IsForward(tradeDate, settlementDate Date) bool {
+	if settlementDate == 0 || !n.KeepsForwardSides() || settlementDate < tradeDate.AddDays(n.TradeDays) {
+		return false
+	}
+	return n.Original().KeepsForwardSides() || tradeDate > n.Day(n.switchedTo(ForwardSidesVersion)).AddDays(1)
+}
+
+// switchedTo returns the first cycle of a protocol version that a motion has brought.
+func (n *Network) switchedTo(version int) uint64 {
+	return n.amendments[slices.IndexFunc(n.amendments, func(a Amendment) bool {
+		c, ok := a.Motion.SetsVersion()
+		return ok && c.Version == version
+	})].Cycle
+}
+
+// SetWeekend says which days of the week are closed.
+type SetWeekend struct{ Days Weekend }
+
+// Append implements Change.
+func (c SetWeekend) Append(b []byte) []byte {
+	return appendFramed(b, tagSetWeekend, []byte{byte(c.Days)})
+}
+
+func readSetWeekend(r *wire.Reader) SetWeekend { return SetWeekend{Days: Weekend(r.Byte())} }
+
+// String implements Change.
+func (c SetWeekend) String() string {
+	if c.Days == 0 {
+		return "Open every day of the week."
+	}
+	return fmt.Sprintf("Close these days of each week, and open the others: %s. Saved trades keep their dates.", c.Days)
+}
+
+func (c SetWeekend) check() error {
+	if c.Days >= wholeWeek {
+		return errors.New("some day of the week must stay open")
+	}
+	return nil
+}
+
+func (c SetWeekend) apply(n *Network) error {
+	n.calendar.inUse = true
+	n.calendar.weekend = c.Days
+	for _, day := range c.Days.Days() {
+		if since := &n.calendar.weekendSince[day]; *since == 0 {
+			*since = n.Day(n.Since).number()
+		}
+	}
+	return nil
+}
+
+// SetHoliday makes a date a holiday, or takes that back.
+type SetHoliday struct {
+	Day    Date
+	Closed bool
+}
+
+// Append implements Change.
+func (c SetHoliday) Append(b []byte) []byte {
+	return appendFramed(b, tagSetHoliday, wire.AppendBool(wire.AppendUint(nil, c.Day), c.Closed))
+}
+
+func readSetHoliday(r *wire.Reader) SetHoliday {
+	return SetHoliday{
+		Day:    Date(r.Uint32()),
+		Closed: r.Bool(),
+	}
+}
+
+func (c SetHoliday) name() string { return c.Day.Midnight().Format("Monday, 2 January 2006") }
+
+// String implements Change.
+func (c SetHoliday) String() string {
+	if !c.Closed {
+		return fmt.Sprintf("Take back the holiday on %s.", c.name())
+	}
+	return fmt.Sprintf("Make %s a holiday. Saved trades keep their dates.", c.name())
+}
+
+func (c SetHoliday) check() error {
+	if !c.Day.Valid() {
+		return errors.New("a holiday must be a real day")
+	}
+	return nil
+}
+
+func (c SetHoliday) apply(n *Network) error {
+	switch was := n.calendar.holidays.entries[c.Day.number()]; {
+	case c.Day < n.Day(n.Since):
+		return fmt.Errorf("%s has passed", c.name())
+	case was && c.Closed:
+		return fmt.Errorf("%s is a holiday already", c.name())
+	case !was && !c.Closed:
+		return fmt.Errorf("%s is no holiday", c.name())
+	}
+	n.calendar.inUse = true
+	n.calendar.holidays.set(n.ConfigVersion, c.Day.number(), c.Closed)
+	return nil
+}
