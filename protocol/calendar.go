@@ -18,24 +18,19 @@ type Weekend uint8
 
 const wholeWeek Weekend = 1<<7 - 1
 
-// Days lists them, from Monday.
-func (w Weekend) Days() (days []time.Weekday) {
+// Names lists the days, from Monday.
+func (w Weekend) Names() []string {
+	names := []string{}
 	for i := range time.Weekday(7) {
 		if day := (i + time.Monday) % 7; w&(1<<day) != 0 {
-			days = append(days, day)
+			names = append(names, day.String())
 		}
 	}
-	return days
+	return names
 }
 
 // String names the days, as in "Saturday, Sunday".
-func (w Weekend) String() string {
-	var names []string
-	for _, day := range w.Days() {
-		names = append(names, day.String())
-	}
-	return strings.Join(names, ", ")
-}
+func (w Weekend) String() string { return strings.Join(w.Names(), ", ") }
 
 // A dayNumber counts days from 1 January 1970, which was a Thursday.
 type dayNumber int64
@@ -179,9 +174,9 @@ func (c SetWeekend) check() error {
 func (c SetWeekend) apply(n *Network) error {
 	n.calendar.inUse = true
 	n.calendar.weekend = c.Days
-	for _, day := range c.Days.Days() {
-		if since := &n.calendar.weekendSince[day]; *since == 0 {
-			*since = n.Day(n.Since).number()
+	for day, since := range n.calendar.weekendSince {
+		if since == 0 && c.Days&(1<<day) != 0 {
+			n.calendar.weekendSince[day] = n.Day(n.Since).number()
 		}
 	}
 	return nil

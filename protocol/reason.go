@@ -142,7 +142,7 @@ var advice = map[Reason]string{
 	StaleTradeDate:    "It is not saved, and the trade date is too old for a new obligation. The repair of a schedule that has run ahead could still let it in, so agree a current date only if this one is too old by your own calendar as well.",
 	FutureTradeDate:   "The trade date has not come yet; send it on that day. Whoever holds the signed row can have it saved then, so do not book the trade under another id or date, unless both parties have first had it cancelled.",
 	TooLate:           "It is not saved, and the open cycle closes after its time for acceptance or its last day, or would have its close due; agree later ones, and sign again under the same id and date.",
-	NotASettlementDay: "It is not saved, and its settlement date or its last day is in the weekend or a holiday; agree an open day, which korvane calendar shows, and sign again under the same id and date.",
+	NotASettlementDay: "It is not saved, and its settlement date or its last day is in the weekend or a holiday; agree an open day, which korvane calendar shows, and sign again under the same id and date." + revivable,
 	Forgotten:         "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
 	Conflict:          "An obligation with this identity and other terms is already saved, and stands. A different trade needs its own id. To correct this one, cancel it." + rebooking,
 	Cancelled:         "Both parties cancelled it." + rebooking,

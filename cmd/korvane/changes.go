@@ -88,10 +88,13 @@ var changeForms = []changeForm{
 		count, err := strconv.ParseInt(args[0], 10, 64)
 		return protocol.SetObligationLimit{Obligations: count}, err
 	}},
-	{usage: "fail-days DAYS", help: "change for how long after its settlement date an obligation is tried", parse: func(args []string) (protocol.Change, error) {
+	{usage: "fail-days DAYS", help: "change for how many open days after its settlement date an obligation is tried", parse: func(args []string) (protocol.Change, error) {
 		days, err := strconv.Atoi(args[0])
 		return protocol.SetFailDays{Days: days}, err
 	}},
+	{usage: "weekend DAYS", help: "close these days of each week, such as sat,sun, or none", parse: parseWeekend},
+	{usage: "holiday DATE", help: "close a day; saved trades keep their dates", parse: parseHoliday(true)},
+	{usage: "no-holiday DATE", help: "take a holiday back", parse: parseHoliday(false)},
 	{usage: "dated-limit COUNT", help: "change how many obligations with dates a member can have open", parse: func(args []string) (protocol.Change, error) {
 		count, err := strconv.ParseInt(args[0], 10, 64)
 		return protocol.SetDatedLimit{Obligations: count}, err

@@ -43,7 +43,7 @@ Every command has --json, and --help with an example.`,
 	}
 	addGroup(root, "Try it on this host:", demoCommand(), upCommand())
 	addGroup(root, "Connect a firm's own systems:", gatewayCommand())
-	addGroup(root, "Trade, as a member:", signCommand(), countersignCommand(), submitCommand(), cancelCommand(), fundingCommand(),
+	addGroup(root, "Trade, as a member:", signCommand(), countersignCommand(), submitCommand(), cancelCommand(), fundingCommand(), calendarCommand(),
 		mandateCommand(), mandatesCommand())
 	addGroup(root, "Trade by sending only your own side:", matchCommand(), sideCommand(), unmatchedCommand(), allegementsCommand(),
 		withdrawCommand(), requestCancelCommand())

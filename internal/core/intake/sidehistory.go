@@ -292,7 +292,7 @@ func (s *Shard) end(waiting handle, side *Row, answer protocol.Answer) {
 	if !s.Forgotten(side.TradeDate) {
 		s.putEnd(key.record(keySideEnd), answer)
 	}
-	if side.Kind == protocol.WithdrawalRow && s.net.KeepsForwardSides() || s.isForward(side) {
+	if lasts := side.Kind == protocol.WithdrawalRow && s.net.KeepsForwardSides() || s.isForward(side); lasts && !s.has(key.record(keySpentSide)) {
 		s.putEnd(key.record(keySpentSide), answer)
 	}
 	s.keepSideIfLasting(key, side, answer)

@@ -93,7 +93,7 @@ func (b *dateBook) take(d *due, status outcome.Status) error {
 	if isNew {
 		d.lastDay = d.timing.LastDay
 		if d.lastDay == 0 {
-			d.lastDay = max(b.day, d.timing.SettlementDate.AddDays(b.rules.FailDays))
+			d.lastDay = max(b.day, lastDayOfFail(b.rules, d.timing.SettlementDate))
 		}
 	}
 	d.told = status
@@ -134,6 +134,18 @@ func (b *dateBook) take(d *due, status outcome.Status) error {
 		}
 	}
 	return nil
+}
+
+// lastDayOfFail counts the open days after a settlement date.
+func lastDayOfFail(rules *protocol.Network, settlementDate protocol.Date) protocol.Date {
+	last := settlementDate
+	for left := rules.FailDays; left > 0 && last < settlementDate.AddDays(protocol.MaxDays); {
+		last = last.AddDays(1)
+		if rules.IsOpenDay(last) {
+			left--
+		}
+	}
+	return last
 }
 
 // close checks that the cycle has taken nobody over the limit. A firm may be above one that has been lowered, or once it has been given an account.

@@ -121,7 +121,7 @@ func (s *shardAudit) nextRef() intake.Ref {
 
 func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.Answer) error {
 	net, buffer := s.Network(), make([]byte, 0, 256)
-	encoded := make([]byte, 0, 128)
+	encoded, rules := make([]byte, 0, 128), net.ForCycle(s.cycle, nil)
 	for i, answer := range answers {
 		kind := obligations[i].RowKind()
 		matched, hasTerms := kind == protocol.SideRow, kind.HasTerms()
@@ -147,10 +147,12 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
 		case o.AcceptByMS != 0 && o.AcceptByMS < s.told.earliestMS(net, s.cycle):
 			return fmt.Errorf("%s is acknowledged for a cycle that closes after its time for acceptance", describe(o))
-		case o.Kind != protocol.Sale && (o.Venue != "" || !net.ForCycle(s.cycle, nil).TakesKinds()):
+		case o.Kind != protocol.Sale && (o.Venue != "" || !rules.TakesKinds()):
 			return fmt.Errorf("%s is acknowledged with the kind %s, which needs version 4 and both parties' signatures", describe(o), o.Kind)
-		case o.HasClose() && (o.Venue != "" || !net.ForCycle(s.cycle, nil).TakesCloses()):
+		case o.HasClose() && (o.Venue != "" || !rules.TakesCloses()):
 			return fmt.Errorf("%s is acknowledged with a close, which needs version 4 and both parties' signatures", describe(o))
+		case !o.Cancel && o.Dated() && rules.ClosedDateIn(&o.Timing) != 0:
+			return fmt.Errorf("%s is acknowledged with a settlement date or a last day that is closed", describe(o))
 		case o.FromVenue() && !s.mandates.covers(o):
 			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)
 		case o.FromVenue() && (s.mandateEnded(o.Buyer, o.Venue) || s.mandateEnded(o.Seller, o.Venue)):

@@ -13,9 +13,10 @@ import (
 
 // These begin the audit's own records of one-sided rows.
 const (
-	keyKeptSide  = 'K' // a side that was left unmatched, as its sender signed it
-	keyEndedSide = 'E' // a side that has been matched or withdrawn
-	keyRequested = 'Q' // a party has asked to cancel a trade
+	keyKeptSide    = 'K' // a side that was left unmatched, as its sender signed it
+	keyEndedSide   = 'E' // a side that has been withdrawn, or a forward one that has been matched
+	keyMatchedSide = 'M' // any other side that has been matched
+	keyRequested   = 'Q' // a party has asked to cancel a trade
 )
 
 func sideRecord(kind byte, id protocol.SideID) []byte { return id.Append([]byte{kind}) }
@@ -88,19 +89,34 @@ func (s *shardAudit) consentToSide(o *protocol.Obligation, answer protocol.Answe
 	switch {
 	case !kept || other.Seal() != answer.Match.Seal:
 		return nil, fmt.Errorf("%s is acknowledged on one party's side alone", describe(&trade))
-	case s.has(sideRecord(keyEndedSide, otherID)) || s.has(sideRecord(keyEndedSide, o.SideID())):
+	case s.hasEnded(&other) || s.hasEnded(o):
 		return nil, fmt.Errorf("%s is matched from a side that was withdrawn or matched before", describe(&trade))
 	case agreed != seller.Terms || trade.Terms != seller.Terms || max(buyer.Cash, seller.Cash)-min(buyer.Cash, seller.Cash) > buyer.Side.Tolerance:
 		return nil, fmt.Errorf("%s is acknowledged with terms on which its sides do not agree", describe(&trade))
 	}
-	s.notes().Put(sideRecord(keyEndedSide, otherID), nil)
-	s.notes().Put(sideRecord(keyEndedSide, o.SideID()), nil)
+	s.notes().Put(s.recordOfMatch(&other), nil)
+	s.notes().Put(s.recordOfMatch(o), nil)
 	for _, side := range [...]protocol.Side{other.Side, o.Side} {
 		if side.Hold || side.Urgent {
 			s.bookConditions(&trade, s.nextRef(), side, trade.Shape, trade.SettlementDate)
 		}
 	}
 	return &trade, nil
+}
+
+// recordOfMatch returns the key that says that a side has been matched.
+func (s *shardAudit) recordOfMatch(side *protocol.Obligation) []byte {
+	if s.Network().IsForward(side.TradeDate, side.SettlementDate) {
+		return sideRecord(keyEndedSide, side.SideID())
+	}
+	return sideRecord(keyMatchedSide, side.SideID())
+}
+
+// hasEnded reports whether a side was matched or withdrawn before. Once its date is forgotten, a forward side may have the id of
+// a matched one that is no forward side, if its sender has signed both.
+func (s *shardAudit) hasEnded(side *protocol.Obligation) bool {
+	return s.has(sideRecord(keyEndedSide, side.SideID())) || s.has(sideRecord(keyMatchedSide, side.SideID())) &&
+		!(s.Forgotten(side.TradeDate) && s.Network().IsForward(side.TradeDate, side.SettlementDate))
 }
 
 // consentToCancel is consent for a cancellation request.

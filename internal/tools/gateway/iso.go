@@ -88,19 +88,28 @@ func (g *Gateway) giveDefaultTolerance(t *gw.Trade, cash uint64, first *store.En
 // earliestTradeDate is that of a new side, by the gateway's own calendar. The network goes by its schedule, which may have
 // run ahead. So its refusal of a date is not final alone.
 func (g *Gateway) earliestTradeDate() time.Time {
-	return protocol.DateOf(g.now()).AddDays(-g.client.Network().TradeDays).Midnight()
+	return g.client.Network().EarliestTradeDate(protocol.DateOf(g.now())).Midnight()
 }
 
-// checkTradeDate refuses a new message whose date is too old, before anything is signed.
-func (g *Gateway) checkTradeDate(side *protocol.Obligation) error {
-	earliest := g.earliestTradeDate()
-	if !side.TradeDate.Midnight().Before(earliest) {
+// checkDates refuses a new message whose trade date is too old, or which names a closed day, before anything is signed.
+func (g *Gateway) checkDates(side *protocol.Obligation) error {
+	net, earliest := g.client.Network(), g.earliestTradeDate()
+	fault := &iso20022.Refusal{Reference: side.Side.Reference, Side: side.SideID()}
+	// Only the network knows whether the other side of a forward trade still waits.
+	mayMatch := net.IsForward(side.TradeDate, side.SettlementDate) && protocol.DateOf(g.now()) <= side.SettlementDate.AddDays(protocol.MaxDays)
+	switch closed := net.ClosedDateIn(&side.Timing); {
+	case side.TradeDate.Midnight().Before(earliest) && !mayMatch:
+		fault.Path = "TradDtls/TradDt"
+		fault.Code = "DTRD"
+		fault.Why = fmt.Sprintf("%s: the earliest trade date for a new instruction is %s", protocol.StaleTradeDate, earliest.Format(time.DateOnly))
+	case closed != 0:
+		fault.Path = map[bool]string{true: "TradDtls/SttlmDt", false: "TradDtls/LateDlvryDt"}[closed == side.SettlementDate]
+		fault.Code = "DDAT"
+		fault.Why = fmt.Sprintf("%s: %s is closed, and the next open day is %s", protocol.NotASettlementDay, dateText(closed), dateText(net.AddOpenDays(closed, 1)))
+	default:
 		return nil
 	}
-	return &iso20022.Refusal{
-		Reference: side.Side.Reference, Side: side.SideID(), Path: "TradDtls/TradDt", Code: "DTRD",
-		Why: fmt.Sprintf("%s: the earliest trade date for a new instruction is %s", protocol.StaleTradeDate, earliest.Format(time.DateOnly)),
-	}
+	return fault
 }
 
 // finalIfStale makes a refusal of the result of a side that was signed, if both the network and the calendar find its date too old.

@@ -207,7 +207,8 @@ func (g *Gateway) readMessages(ctx context.Context, messages []*message, directo
 		// It may name a member or a security that is new.
 		fault, ok := errors.AsType[*iso20022.Refusal](m.err)
 		doubted := ok && fault.Path != ""
-		if doubted && !refreshed {
+		closed := m.err == nil && reader.Network.ClosedDateIn(&m.read.Side.Timing) != 0 // The day may have been opened again.
+		if (doubted || closed) && !refreshed {
 			refreshed = true
 			stale = g.client.Refresh(ctx)
 			reader.Network = g.client.Network()
@@ -230,7 +231,7 @@ func (g *Gateway) recall(tx *store.Tx, m *message) {
 	}
 	m.first = tx.Entry(m.read.Reference())
 	if m.first == nil {
-		m.err = cmp.Or(refusedBefore(tx, m.key(), m.read.Reference()), g.checkTradeDate(&m.read.Side))
+		m.err = cmp.Or(refusedBefore(tx, m.key(), m.read.Reference()), g.checkDates(&m.read.Side))
 	}
 }
 

@@ -96,10 +96,16 @@ func (g *Gateway) GetInfo(ctx context.Context, _ *gw.GetInfoRequest) (*gw.GetInf
 	for _, a := range g.served()[1:] {
 		accounts = append(accounts, a.accountName())
 	}
+	today := protocol.DateOf(g.now())
+	var holidays []string
+	for _, day := range net.Holidays(today) {
+		holidays = append(holidays, dateText(day))
+	}
 	return store.View(ctx, g.store, func(tx *store.Tx) *gw.GetInfoResponse {
 		limit, used := tx.DailySums(), tx.Used(g.now())
 		return &gw.GetInfoResponse{
 			Firm: g.firm.Name(), Venue: g.isVenue(), Currency: net.Currency.Code, Caller: caller.Name, Rights: caller.Rights, Locked: tx.Lock() != nil, Accounts: accounts,
+			Weekend: net.Weekend().Names(), Holidays: holidays, NextOpenDay: dateText(net.AddOpenDays(today, 1)),
 			DailyCash: Money(net, limit.Cash), DailyFace: Money(net, limit.Face),
 			CashToday: amountText(net, protocol.CashName, used.Cash), FaceToday: amountText(net, protocol.CashName, used.Face),
 		}

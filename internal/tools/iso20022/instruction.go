@@ -205,6 +205,8 @@ func (r *reading) instruction(root *node) {
 
 	switch reason := r.Network.CheckOneSided(o); {
 	case reason == protocol.OK, r.refuseClose(closing, reason):
+	case reason == protocol.BadLastDay:
+		r.refuse(root.find("TradDtls/LateDlvryDt"), "DDAT", "%s: it must be the settlement date, or up to %d days later", reason, protocol.MaxDays)
 	case reason != protocol.BadID: // Every other term has had its own check.
 		r.refuse(root.find("TradDtls/SttlmDt"), "DDAT", "%s: it must be the trade date, or up to %d days later", reason, protocol.MaxDays)
 	case r.Network.CheckSideID(&protocol.SideID{From: o.Side.From, Reference: o.Side.Reference}) == protocol.BadID:

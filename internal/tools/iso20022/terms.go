@@ -19,6 +19,10 @@ func (r *reading) terms(root *node, receives bool) {
 	}
 	r.refuse(root.find("TradDtls/SttlmDt/Dt/DtTm"), "DDAT", "the service settles on a date, and cannot honour a time")
 	o.SettlementDate = r.date(r.require(root, "TradDtls/SttlmDt/Dt/Dt", "DDAT"), "DDAT", time.DateOnly)
+	r.refuse(root.find("TradDtls/LateDlvryDt/DtTm"), "DDAT", "the service tries a trade until the end of a day, and cannot honour a time")
+	if last := root.find("TradDtls/LateDlvryDt/Dt"); last != nil {
+		o.LastDay = r.date(last, "DDAT", time.DateOnly)
+	}
 
 	security := r.require(root, "FinInstrmId/ISIN", "DSEC")
 	o.ISIN = security.take()

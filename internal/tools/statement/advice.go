@@ -58,7 +58,7 @@ func (s *Statement) AdvisePending(w io.Writer, reference, why string) error {
 func RefusalOf(reference string, why protocol.Reason) *iso20022.Refusal {
 	code := map[protocol.Reason]string{
 		protocol.SideChanged: "REFE", protocol.SideExists: "IIND", protocol.Conflict: "IIND", protocol.StaleTradeDate: "DTRD", protocol.FutureTradeDate: "DTRD",
-		protocol.TooLate: "LATE", protocol.SecurityDelisted: "DSEC", protocol.UnknownSecurity: "DSEC", protocol.UnknownMember: "ICAG",
+		protocol.TooLate: "LATE", protocol.NotASettlementDay: "DDAT", protocol.SecurityDelisted: "DSEC", protocol.UnknownSecurity: "DSEC", protocol.UnknownMember: "ICAG",
 	}[why]
 	return &iso20022.Refusal{Reference: reference, Code: cmp.Or(code, "OTHR"), Why: fmt.Sprintf("%s: %s", why, why.Advice())}
 }
@@ -99,7 +99,7 @@ func (s *Statement) AdviseSide(w io.Writer, status client.SideStatus, now client
 	}
 	return d.finish(
 		tree("TxDtls", t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
-			s.intendedDate(o), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
+			lastDay(o), s.intendedDate(o), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
 		supplement("Side", leaf("Reference", status.Reference), when(o.TradeID != "", leaf("TradeId", o.TradeID)), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
 			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), when(o.Kind != protocol.Sale, leaf("Kind", o.Kind.String())), s.closeOf(o.Timing)))
 }

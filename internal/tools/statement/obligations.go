@@ -134,8 +134,13 @@ func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 	return s.newMessage(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc").finish(
 		tree("TxId", t.ownID, t.reference, t.commonID), when(untried || o.CancellationRequestedBy != 0 && !o.Final(), processing(o)), when(untried, matched), s.status(o),
 		tree("TxDtls", t.pool, t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
-			s.intendedDate(o), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
+			lastDay(o), s.intendedDate(o), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
 		t.exact)
+}
+
+// lastDay is for a sese.024. It has only a last day that the parties gave.
+func lastDay(o *client.Outcome) element {
+	return when(o.Terms.LastDay != 0, leaf("LateDlvryDt/Dt", midnight(o.Terms.LastDay).Format(time.DateOnly)))
 }
 
 // intendedDate is the settlement date, or else the cut-off of the first cycle.

@@ -59,8 +59,8 @@ func (e *openEnd) judge() (whole, cut bool) {
 	case acceptByMS, closeMS:
 		whole = len(e.text) >= len("1800000000000")
 	case TradeDate, SettlementDate, LastDay, closeDate, CloseLastDay:
-		_, noLonger := parseDate(e.text + "0")
-		_, noLater := parseDate(e.text + "1")
+		_, noLonger := ParseDate(e.text + "0")
+		_, noLater := ParseDate(e.text + "1")
 		whole = noLonger != nil && noLater != nil
 	case AcceptBy, CloseAt:
 		_, noLonger := parseTime(e.text + "00")

@@ -289,11 +289,11 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 	const minorUnits = "minor units, such as cents"
 	switch text := textfile.Expand(textfile.Trim(cell), r.vouched); c {
 	case TradeDate:
-		r.TradeDate, err = parseDate(text)
+		r.TradeDate, err = ParseDate(text)
 	case SettlementDate:
-		r.SettlementDate, err = parseDate(orZero(text))
+		r.SettlementDate, err = ParseDate(orZero(text))
 	case LastDay:
-		r.LastDay, err = parseDate(orZero(text))
+		r.LastDay, err = ParseDate(orZero(text))
 	case AcceptBy:
 		r.AcceptByMS, err = parseTime(text)
 	case acceptByMS:
@@ -305,7 +305,7 @@ func (r *cellReader) set(c Column, cell string) (err error) {
 	case closeDate:
 		err = r.setCloseDate(text)
 	case CloseLastDay:
-		r.CloseLastDay, err = parseDate(orZero(text))
+		r.CloseLastDay, err = ParseDate(orZero(text))
 	case CloseCash:
 		r.CloseCash, err = r.parseTerm(Cash, orZero(text), minorUnits)
 	case TradeID:

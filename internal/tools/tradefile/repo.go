@@ -25,7 +25,7 @@ func CloseTime(date protocol.Date, ms uint64) (uint64, error) {
 
 // setCloseDate comes after the close's time has been read.
 func (r *cellReader) setCloseDate(text string) error {
-	date, err := parseDate(orZero(text))
+	date, err := ParseDate(orZero(text))
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,8 @@ var dateLayouts = []string{
 	"2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006",
 }
 
-func parseDate(text string) (date protocol.Date, _ error) {
+// ParseDate reads a date as people write it. An error completes a sentence about the text.
+func ParseDate(text string) (date protocol.Date, _ error) {
 	if number, err := strconv.ParseUint(text, 10, 32); err == nil && (text == "0" || len(text) == len("20270104") && text[0] != '0') {
 		return protocol.Date(number), nil // Whether there is such a day is checked with the other terms.
 	}

@@ -190,6 +190,11 @@ function finding({ record, status }, page) {
     h("p", recordButtons(record, info), status && statusButtons(status, info))];
 }
 
+function describeCalendar({ weekend = [], holidays = [], nextOpenDay }) {
+  const closed = [...weekend, ...holidays.slice(0, 4)].join(", ");
+  return closed && ` The next open day is ${nextOpenDay}. A new trade cannot name ${closed}${holidays.length > 4 ? " or later holidays" : ""}.`;
+}
+
 function needs(all = [], info) {
   const lacking = all.filter(n => !isZero(n.worst));
   if (!lacking.length) return h("p.none", "Nothing, even if no counterparty performs.");
@@ -222,7 +227,7 @@ export const sections = {
     `Today without approval: cash ${figure(info.cashToday)} of ${money(info.dailyCash, info)}, face ${figure(info.faceToday)} of ${money(info.dailyFace, info)}`),
     h("span.spacer"), h("span", `${info.caller} may ${info.rights.join(", ")}`)],
   funding: ({ funding }, info) => funding && section("To fund before the next cut-off", funding, f => [
-    h("p", `The next cut-off is at ${moment(f.cutoff)}.`), needs(f.needs, info), f.later && [h("h3", "On later days"), needs(f.later, info)]]),
+    h("p", `The next cut-off is at ${moment(f.cutoff)}.${describeCalendar(info)}`), needs(f.needs, info), f.later && [h("h3", "On later days"), needs(f.later, info)]]),
   credit: ({ credit }, info) => (credit?.answer?.lending || credit?.answer?.borrowing) && section("Automatic credit", credit, a => [
     creditLines(a.lending, "Borrower", "Lent", info), creditLines(a.borrowing, "Lender", "Borrowed", info)]),
   failing: ({ funding }, info) => funding && section("Failing or at risk", funding, f => statuses(f.atRisk, f.moreAtRisk && "funding", "No open trade is failing.", info)),
