@@ -39,7 +39,7 @@ func TestAWeekendAndALateHoliday(t *testing.T) {
 		fail, forward := dated("FRIDAY", on(1)), dated("FORWARD", on(8))
 		want(outsider(1), protocol.NotASettlementDay, dated("SATURDAY", on(2)))
 		want(outsider(1), protocol.OK, fail)
-		want(outsider(1), protocol.Unmatched, forward.AsSide(protocol.BuyerParty, "BID", 0))
+		want(outsider(1), protocol.Unmatched, forward.AsSide(protocol.BuyerParty, "BID"))
 
 		s.enactOverNight(2, protocol.SetHoliday{Day: on(4), Closed: true})
 		s.passTo(7) // Tuesday has ended.
@@ -53,8 +53,8 @@ func TestAWeekendAndALateHoliday(t *testing.T) {
 		s.awaitState(s.trade("NEVER", thursday, 1), client.Forgotten)
 		s.kill(everyone...)
 		s.start(everyone...)
-		want(outsider(1), protocol.Unmatched, forward.AsSide(protocol.BuyerParty, "BID", 0))
-		want(outsider(2), protocol.OK, forward.AsSide(protocol.SellerParty, "ASK", 0))
+		want(outsider(1), protocol.Unmatched, forward.AsSide(protocol.BuyerParty, "BID"))
+		want(outsider(2), protocol.OK, forward.AsSide(protocol.SellerParty, "ASK"))
 		s.passTo(10)
 		s.awaitState(forward, client.Carried)
 		var told []string

@@ -67,7 +67,7 @@ func (s *Shard) straggles(row *Row, came Moment) bool {
 		}
 	}
 	lifted := &s.answering.lifted
-	return came.Cycle < s.Open() && (row.TradeDate > lifted.latestDate || lifted.days && row.Timing.Dated() ||
+	return came.Cycle < s.Open() && (row.TradeDate > lifted.latestDate || lifted.wasClosed(row.Timing.SettlementDate) || lifted.wasClosed(row.Timing.LastDay) ||
 		lifted.members[row.Buyer] || lifted.members[row.Seller] || lifted.securities[row.Security] || lifted.venues[row.Venue])
 }
 
@@ -75,11 +75,16 @@ func (s *Shard) straggles(row *Row, came Moment) bool {
 type lifts struct {
 	// latestDate is the latest trade date of that cycle.
 	latestDate protocol.Date
-	// days says that a closed day may have been opened.
-	days       bool
+	// These days have been closed at some time since then.
+	weekend protocol.Weekend
+	holidays []protocol.Date
 	members    map[protocol.Member]bool
 	securities map[protocol.Asset]bool
 	venues     map[protocol.Venue]bool
+}
+
+func (l *lifts) wasClosed(day protocol.Date) bool {
+	return day != 0 && (l.weekend != 0 && l.weekend&(1<<day.Midnight().Weekday()) != 0 || slices.Contains(l.holidays, day))
 }
 
 func (s *Shard) liftsSince(cycle uint64) (l lifts) {
@@ -103,9 +108,9 @@ func (s *Shard) liftsSince(cycle uint64) (l lifts) {
 				member, _ := s.net.Member(c.Member)
 				l.members[member] = true
 			case protocol.SetWeekend:
-				l.days = true
+				l.weekend |= c.Days | s.net.ForCycle(cycle, nil).Weekend()
 			case protocol.SetHoliday:
-				l.days = l.days || !c.Closed
+				l.holidays = append(l.holidays, c.Day)
 			case protocol.List:
 				security, _ := s.net.Asset(c.ISIN)
 				l.securities[security] = true
