@@ -2,7 +2,7 @@
 
 - **Severity:** capacity
 - **Who is affected:** Operators of authorities.
-- **What happens:** Records of repos, and of other trades with distant last days, are never archived, so the data directory keeps growing. A node whose disk is full stops.
+- **What happens:** Records of repos, of other trades and sides with distant last days, and of withdrawals are never archived, so the data directory keeps growing. A node whose disk is full stops.
 - **What to do:** Watch the disk, and enlarge it in time.
 
 ## Record

@@ -45,7 +45,7 @@ func TestAWeekendAndALateHoliday(t *testing.T) {
 		s.passTo(7) // Tuesday has ended.
 		statuses, err := s.as(outsider(1)).Status(s.ctx, fail.Identity)
 		s.must(err)
-		if got := statuses[0]; got.State != client.Carried || got.LastDay != on(6) {
+		if got := statuses[0]; got.State != client.Carried || got.TriedUntil != on(6) {
 			s.failf("on Wednesday, Friday's fail is %+v", got)
 		}
 		s.skipTo(9) // So has Thursday.
@@ -55,8 +55,12 @@ func TestAWeekendAndALateHoliday(t *testing.T) {
 		s.start(everyone...)
 		want(outsider(1), protocol.Unmatched, forward.AsSide(protocol.BuyerParty, "BID"))
 		want(outsider(2), protocol.OK, forward.AsSide(protocol.SellerParty, "ASK"))
+		s.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 1}}})
+		s.issue(protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 100}}})
 		s.passTo(10)
-		s.awaitState(forward, client.Carried)
+		s.awaitState(forward, client.Settled)
+		_, err = s.as(outsider(1)).Prove(s.ctx, forward.Identity)
+		s.must(err)
 		var told []string
 		for page, err := range s.as(outsider(1)).Outcomes(s.ctx, client.Cursor{Cycle: 10}, 10) {
 			s.must(err)

@@ -31,7 +31,7 @@ func TestTheCalendarGoesThroughGateways(t *testing.T) {
 
 	bobs.instruct("CLOSED", "side", m.terms(ada, 1, "10.00", fmt.Sprintf(`"settlementDate": %q`, date(3))), "provisional NOT_A_SETTLEMENT_DAY")
 	await(t, "the gateway to have the calendar", func() bool {
-		info := call[gw.GetInfoResponse](adas, "GetInfo", "{}")
+		info := call[gw.GetInfoResponse](adas, "{}")
 		return fmt.Sprint(info.Weekend, info.Holidays) == fmt.Sprintf("[%s] [%s]", in(3).Weekday(), date(4))
 	})
 	until := func(reference string, days int) string {

@@ -76,8 +76,8 @@ type lifts struct {
 	// latestDate is the latest trade date of that cycle.
 	latestDate protocol.Date
 	// These days have been closed at some time since then.
-	weekend protocol.Weekend
-	holidays []protocol.Date
+	weekend    protocol.Weekend
+	holidays   []protocol.Date
 	members    map[protocol.Member]bool
 	securities map[protocol.Asset]bool
 	venues     map[protocol.Venue]bool
