@@ -114,7 +114,7 @@ const (
 // One reason may refuse a row, reject a trade, or reject only a part of one. Its advice must be safe in each case.
 const (
 	rebooking = " Book again, under a new trade id, only what the trade's status shows as rejected: other parts of a shaped trade may settle."
-	revivable = " A trade that was refused can still be saved until its date is too old, so until then do not book it under another id, date or venue, or settle it elsewhere, unless both parties have first had it cancelled."
+	revivable = " A trade that was refused can still be saved until its date is too old, or from a side until its last day, so until then do not book it under another id, date or venue, or settle it elsewhere, unless both parties have first had it cancelled."
 )
 
 var advice = map[Reason]string{

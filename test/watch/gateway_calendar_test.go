@@ -26,7 +26,7 @@ func TestTheCalendarGoesThroughGateways(t *testing.T) {
 	c.enact("weekend", in(3).Weekday().String(), "holiday", date(4))
 	c.prints(0, "T+1 is "+in(5).Format("Mon 2006-01-02"), "calendar", date(2))
 	file := fmt.Sprintf("reference,buyer,seller,isin,quantity,cash,settlement_date\nF1,Ada,Bob,%s,1,5,%s\nF2,Ada,Bob,%[1]s,1,5,%[3]s\n", bond, date(4), date(5))
-	out, _ := c.korvane(file, "match", "--member", ada, "--trade-date", date(0))
+	out, _ := c.korvane(file, "match", "--member", ada, "--trade-date", in(0).Format("20060102"))
 	m.has(out, "NOT_A_SETTLEMENT_DAY", "unmatched")
 
 	bobs.instruct("CLOSED", "side", m.terms(ada, 1, "10.00", fmt.Sprintf(`"settlementDate": %q`, date(3))), "provisional NOT_A_SETTLEMENT_DAY")

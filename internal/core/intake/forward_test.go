@@ -50,3 +50,25 @@ func TestARestartFindsForwardSidesWithoutAnArchivedRecord(t *testing.T) {
 	story.Want(t, "the oldest", restarted.FindSide(new(rows[0].SideID())).Reason, protocol.Unmatched)
 	story.Want(t, "its match", w.Submit(w.Side(forward, seller, "B", 0))[0].Match.Reference, "A0")
 }
+
+// BenchmarkCalendar times what a shard asks of the calendar for one dated side: its refusal, its expiry and its last day.
+func BenchmarkCalendar(b *testing.B) {
+	w := story.New(b)
+	none := w.Net
+	changes := []protocol.Change{protocol.SetWeekend{Days: 1<<time.Saturday | 1<<time.Sunday}}
+	for week := range 100 {
+		changes = append(changes, protocol.SetHoliday{Day: cast.Today.AddDays(3 + 7*week), Closed: true})
+	}
+	w.Enact(changes...)
+	timing := protocol.Timing{SettlementDate: cast.Today.AddDays(4)}
+	for name, net := range map[string]*protocol.Network{"none": none, "100 holidays": w.Council.Network()} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				net.ClosedDateIn(&timing)
+				net.IsForward(cast.Today, timing.SettlementDate)
+				net.LastDayToSave(cast.Today)
+				net.LastDayOf(timing, cast.Today)
+			}
+		})
+	}
+}
