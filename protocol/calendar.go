@@ -21,9 +21,10 @@ const wholeWeek Weekend = 1<<7 - 1
 // Names lists the days, from Monday.
 func (w Weekend) Names() []string {
 	names := []string{}
-	for i := range time.Weekday(7) {
-		if day := (i + time.Monday) % 7; w&(1<<day) != 0 {
-			names = append(names, day.String())
+	const aMonday dayNumber = 4
+	for day := aMonday; day < aMonday+7; day++ {
+		if w&(1<<day.weekday()) != 0 {
+			names = append(names, day.date().Midnight().Format("Monday"))
 		}
 	}
 	return names
@@ -39,9 +40,10 @@ const daySeconds = 24 * 60 * 60
 
 func (d Date) number() dayNumber { return dayNumber(d.Midnight().Unix() / daySeconds) }
 
-func (d dayNumber) date() Date { return DateOf(time.Unix(int64(d)*daySeconds, 0)) }
+func (d dayNumber) date() Date { return DateOf(time.UnixMilli(int64(d) * daySeconds * 1000)) }
 
-func (d dayNumber) weekday() time.Weekday { return (time.Weekday(d%7) + 7 + time.Thursday) % 7 }
+// weekday counts from Sunday.
+func (d dayNumber) weekday() int { return int(d%7+7+4) % 7 }
 
 type calendar struct {
 	// inUse says that some motion has changed the calendar.

@@ -42,7 +42,7 @@ func TestTheCalendarGoesThroughGateways(t *testing.T) {
 	adas.answers("POST", "iso20022", until("DISTANT", 40), 422, "DDAT", "BAD_LAST_DAY")
 	adas.answers("POST", "iso20022", until("OPEN", 12), 200, "CMIS", "<LateDlvryDt>", date(12))
 	bobs.instruct("OPEN", "side", m.terms(ada, 1, "10.00", fmt.Sprintf(`"settlementDate": %q, "lastDay": %q`, m.today, date(12))), "saved")
-	if trade := adas.comesTo("OPEN", "failing").Trade; trade.LastDay != date(12) {
+	if trade := adas.comesTo("OPEN", "carried").Trade; trade.LastDay != date(12) {
 		t.Errorf("the trade is %v", trade)
 	}
 	adas.answers("GET", "iso20022?reference=OPEN", "", 200, "sese.024", "<LateDlvryDt>", date(12))
