@@ -51,24 +51,46 @@ type calendar struct {
 	weekend Weekend
 	// weekendSince has the day from which each day of the week was first in the weekend, or zero.
 	weekendSince [7]dayNumber
-	// holidays is false for one that has been taken back.
-	holidays versionedMap[dayNumber, bool]
+	// holidays is in order, and keeps those that have been taken back. Configuration versions share it, so a change takes a copy.
+	holidays []holiday
 }
 
-func (c *calendar) closed(d dayNumber) bool {
-	return c.weekend&(1<<d.weekday()) != 0 || c.holidays.entries[d]
+type holiday struct {
+	day    dayNumber
+	closed bool
 }
 
-// everClosed is the test for a trade date's age. No motion reaches a day that has passed, so no date that was too old becomes young again.
-// A day that is opened again still does not count, so no identity is forgotten sooner than was known when its trade was saved.
-func (c *calendar) everClosed(d dayNumber) bool {
-	_, holiday := c.holidays.entries[d]
-	since := c.weekendSince[d.weekday()]
-	return holiday || since != 0 && since <= d
+// find returns where a day is among the holidays, or would be.
+func (c *calendar) find(d dayNumber) (int, bool) {
+	return slices.BinarySearchFunc(c.holidays, d, func(h holiday, d dayNumber) int { return int(h.day - d) })
+}
+
+func (c *calendar) isHoliday(d dayNumber) bool {
+	i, found := c.find(d)
+	return found && c.holidays[i].closed
+}
+
+// A counting says which days are skipped.
+type counting bool
+
+const (
+	// openDays skips the days that are closed.
+	openDays counting = false
+	// tradeDays is for a trade date's age. It skips a day of the week only from its motion on, so no date that was too old becomes young again.
+	// It also skips what has been opened again, so no identity is forgotten sooner than was known when its trade was saved.
+	tradeDays counting = true
+)
+
+func (c *calendar) skipsWeekday(d dayNumber, how counting) bool {
+	if how == tradeDays {
+		since := c.weekendSince[d.weekday()]
+		return since != 0 && since <= d
+	}
+	return c.weekend&(1<<d.weekday()) != 0
 }
 
 // count goes on from a date by so many days that are not skipped, or back if that is negative. Skipping takes it no further than MaxDays.
-func (c *calendar) count(from Date, days int, skips func(*calendar, dayNumber) bool) Date {
+func (c *calendar) count(from Date, days int, how counting) Date {
 	if !c.inUse || max(days, -days) >= MaxDays {
 		return from.AddDays(days)
 	}
@@ -76,9 +98,19 @@ func (c *calendar) count(from Date, days int, skips func(*calendar, dayNumber) b
 	if days < 0 {
 		step = -1
 	}
+	// Only the next holiday in that direction is looked at, since a shard counts for each dated row.
+	next, found := c.find(day)
+	if found || step < 0 {
+		next += step
+	}
 	for gone := 0; days != 0 && gone < MaxDays; gone++ {
 		day += dayNumber(step)
-		if !skips(c, day) {
+		skips := c.skipsWeekday(day, how)
+		if 0 <= next && next < len(c.holidays) && c.holidays[next].day == day {
+			skips = skips || c.holidays[next].closed || how == tradeDays
+			next += step
+		}
+		if !skips {
 			days -= step
 		}
 	}
@@ -86,21 +118,27 @@ func (c *calendar) count(from Date, days int, skips func(*calendar, dayNumber) b
 }
 
 // IsOpenDay reports whether a date is neither in the weekend nor a holiday.
-func (n *Network) IsOpenDay(d Date) bool { return !n.calendar.inUse || !n.calendar.closed(d.number()) }
+func (n *Network) IsOpenDay(d Date) bool {
+	if !n.calendar.inUse {
+		return true
+	}
+	day := d.number()
+	return !n.calendar.skipsWeekday(day, openDays) && !n.calendar.isHoliday(day)
+}
 
 // AddOpenDays returns the date so many open days later, such as the settlement date of a trade for T+2. Closed days take it no further than MaxDays.
 func (n *Network) AddOpenDays(d Date, days int) Date {
-	return n.calendar.count(d, days, (*calendar).closed)
+	return n.calendar.count(d, days, openDays)
 }
 
 // EarliestTradeDate returns the oldest trade date that a new trade may have on a day.
 func (n *Network) EarliestTradeDate(day Date) Date {
-	return n.calendar.count(day, -n.TradeDays, (*calendar).everClosed)
+	return n.calendar.count(day, -n.TradeDays, tradeDays)
 }
 
 // LastDayToSave returns the last day on which a new trade may have a trade date, unless a motion closes more days before then.
 func (n *Network) LastDayToSave(tradeDate Date) Date {
-	return n.calendar.count(tradeDate, n.TradeDays, (*calendar).everClosed)
+	return n.calendar.count(tradeDate, n.TradeDays, tradeDays)
 }
 
 // ClosedDateIn returns a trade's settlement date or else its last day, if that is closed, and otherwise zero. A repo may close on any day.
@@ -118,12 +156,11 @@ func (n *Network) Weekend() Weekend { return n.calendar.weekend }
 
 // Holidays returns those from a date on, in order.
 func (n *Network) Holidays(from Date) (holidays []Date) {
-	for day, closed := range n.calendar.holidays.entries {
-		if closed && day.date() >= from {
-			holidays = append(holidays, day.date())
+	for _, h := range n.calendar.holidays {
+		if h.closed && h.day.date() >= from {
+			holidays = append(holidays, h.day.date())
 		}
 	}
-	slices.Sort(holidays)
 	return holidays
 }
 
@@ -220,7 +257,7 @@ func (c SetHoliday) check() error {
 }
 
 func (c SetHoliday) apply(n *Network) error {
-	switch was := n.calendar.holidays.entries[c.Day.number()]; {
+	switch was := n.calendar.isHoliday(c.Day.number()); {
 	case c.Day < n.Day(n.Since):
 		return fmt.Errorf("%s has passed", c.name())
 	case was && c.Closed:
@@ -229,6 +266,11 @@ func (c SetHoliday) apply(n *Network) error {
 		return fmt.Errorf("%s is no holiday", c.name())
 	}
 	n.calendar.inUse = true
-	n.calendar.holidays.set(n.ConfigVersion, c.Day.number(), c.Closed)
+	n.calendar.holidays = slices.Clone(n.calendar.holidays)
+	i, found := n.calendar.find(c.Day.number())
+	if !found {
+		n.calendar.holidays = slices.Insert(n.calendar.holidays, i, holiday{day: c.Day.number()})
+	}
+	n.calendar.holidays[i].closed = c.Closed
 	return nil
 }
