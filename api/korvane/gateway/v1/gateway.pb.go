@@ -4427,7 +4427,12 @@ type GetInfoResponse struct {
 	// The folder lacks the network's seal, as after a restore, so the gateway only serves reads.
 	Locked bool `protobuf:"varint,10,opt,name=locked,proto3" json:"locked,omitempty"`
 	// The firm's client accounts whose keys the gateway has.
-	Accounts      []string `protobuf:"bytes,15,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Accounts []string `protobuf:"bytes,15,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// The days of the week that are closed, as in "Saturday", and the holidays from today on. A new trade cannot name those.
+	Weekend  []string `protobuf:"bytes,20,rep,name=weekend,proto3" json:"weekend,omitempty"`
+	Holidays []string `protobuf:"bytes,21,rep,name=holidays,proto3" json:"holidays,omitempty"`
+	// The first open day after today, in UTC.
+	NextOpenDay   string `protobuf:"bytes,22,opt,name=next_open_day,json=nextOpenDay,proto3" json:"next_open_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4537,6 +4542,27 @@ func (x *GetInfoResponse) GetAccounts() []string {
 		return x.Accounts
 	}
 	return nil
+}
+
+func (x *GetInfoResponse) GetWeekend() []string {
+	if x != nil {
+		return x.Weekend
+	}
+	return nil
+}
+
+func (x *GetInfoResponse) GetHolidays() []string {
+	if x != nil {
+		return x.Holidays
+	}
+	return nil
+}
+
+func (x *GetInfoResponse) GetNextOpenDay() string {
+	if x != nil {
+		return x.NextOpenDay
+	}
+	return ""
 }
 
 var File_korvane_gateway_v1_gateway_proto protoreflect.FileDescriptor
@@ -4864,7 +4890,7 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x16ListTurnedAwayResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.korvane.gateway.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\x10\n" +
-	"\x0eGetInfoRequest\"\xb7\x02\n" +
+	"\x0eGetInfoRequest\"\x91\x03\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x14\n" +
 	"\x05venue\x18\x02 \x01(\bR\x05venue\x12\x1a\n" +
@@ -4881,7 +4907,10 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"face_today\x18\t \x01(\tR\tfaceToday\x12\x16\n" +
 	"\x06locked\x18\n" +
 	" \x01(\bR\x06locked\x12\x1a\n" +
-	"\baccounts\x18\x0f \x03(\tR\baccounts2\xe6\x11\n" +
+	"\baccounts\x18\x0f \x03(\tR\baccounts\x12\x18\n" +
+	"\aweekend\x18\x14 \x03(\tR\aweekend\x12\x1a\n" +
+	"\bholidays\x18\x15 \x03(\tR\bholidays\x12\"\n" +
+	"\rnext_open_day\x18\x16 \x01(\tR\vnextOpenDay2\xe6\x11\n" +
 	"\x0eGatewayService\x12U\n" +
 	"\bInstruct\x12#.korvane.gateway.v1.InstructRequest\x1a$.korvane.gateway.v1.InstructResponse\x12R\n" +
 	"\aApprove\x12\".korvane.gateway.v1.ApproveRequest\x1a#.korvane.gateway.v1.ApproveResponse\x12R\n" +
