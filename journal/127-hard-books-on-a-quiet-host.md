@@ -45,6 +45,15 @@ These pairs are of 68e3ceba and 058fa2d3, which has only the first changes to in
 | 600,000 venues' rows a second for 30 s: acknowledgement p99 | stopped, 45,795, 972 | 1,684, 410, 407 |
 | an authority's µs for each of those rows, in all | stopped, 8.2, 5.3 | 4.4, 4.3, 4.2 |
 
+With the columns and the sieve, `bench/peak.sh venues=750000` ran alternately on 68e3ceba and bf8b60d6, with seeds 70400 to 70402. Every record passed.
+
+| 750,000 venues' rows a second, offered for 30 s | 68e3ceba | bf8b60d6 |
+| --- | --- | --- |
+| thousands saved a second | 357, 496, 379 | 746, 743, 745 |
+| acknowledgement p99, s | 41, 21, 32 | 0.72, 0.89, 0.93 |
+| an authority's µs for each row, in all | 7.8, 6.3, 7.2 | 4.2, 4.3, 4.2 |
+| worst finality, ms | | 517, 624, 522 |
+
 ## Where the time goes now
 
 This table gathers single runs on busy cores from the entries that it names. It replaces the order of work in [109](109-where-the-time-goes.md), until that run is repeated on separate hosts.
@@ -67,3 +76,4 @@ Sides are untouched: a pair took an authority 36 µs at 30,000 a second, of whic
 - **CI at bf8b60d6** failed `TestABookThatIsScatteredOverItsPagesFitsTheHost`, by under 1 MB of 103. Since 2f5bc39f a commit had kept a copy of every failure's terms until its end, which took it from 88 MB to 100–103.
   It reads them from the book again, and takes 87–88 in four runs. The test is unchanged. The conclusion at 30 million was timed before this.
 - **The quick tests on two cores** at b58654cd ran beside that CI run, on the same cores. All passed but `cmd/korvane`, whose scripts ran out of their ten minutes. Run alone on two such cores, it passed.
+- **CI at 8de6182f** took 46 minutes on a slower host, and failed one planted bug of the audit, whose 19 histories ran out of `go test`'s ten minutes at idle priority. [The test](runs/13-changed-tests.md) now stops at the first history that shows its bug.
