@@ -79,7 +79,7 @@ type Client struct {
 	spread   atomic.Bool
 	spacings spacings
 	// Kinds of call that take different times each learn their own.
-	submitPace, reservePace, mandatePace, sealPace, transactionPace, readPace, pagePace, fundingPace pace
+	submitPace, reservePace, mandatePace, sealPace, recordPace, transactionPace, readPace, pagePace, fundingPace pace
 	// longPage is the bytes from which a page of outcomes is worth asking for the next before it is agreed on.
 	longPage int
 }

@@ -349,6 +349,210 @@ func (x *GetSealResponse) GetSealed() *SealedFolder {
 	return nil
 }
 
+type KeepRecordsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	// Up to 1,024 and 1 MiB, oldest first.
+	Records       [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepRecordsRequest) Reset() {
+	*x = KeepRecordsRequest{}
+	mi := &file_korvane_v1_seals_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepRecordsRequest) ProtoMessage() {}
+
+func (x *KeepRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_seals_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepRecordsRequest.ProtoReflect.Descriptor instead.
+func (*KeepRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_seals_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeepRecordsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *KeepRecordsRequest) GetRecords() [][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type KeepRecordsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Another copy of the folder has written within the last second, so leave it a turn.
+	Contested     bool `protobuf:"varint,1,opt,name=contested,proto3" json:"contested,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepRecordsResponse) Reset() {
+	*x = KeepRecordsResponse{}
+	mi := &file_korvane_v1_seals_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepRecordsResponse) ProtoMessage() {}
+
+func (x *KeepRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_seals_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepRecordsResponse.ProtoReflect.Descriptor instead.
+func (*KeepRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_seals_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeepRecordsResponse) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
+}
+
+type GetRecordsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pass   *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Latest *FolderChange          `protobuf:"bytes,2,opt,name=latest,proto3" json:"latest,omitempty"`
+	// No record with this number or a lower one is wanted.
+	Floor         uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRecordsRequest) Reset() {
+	*x = GetRecordsRequest{}
+	mi := &file_korvane_v1_seals_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRecordsRequest) ProtoMessage() {}
+
+func (x *GetRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_seals_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRecordsRequest.ProtoReflect.Descriptor instead.
+func (*GetRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_seals_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetRecordsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetRecordsRequest) GetLatest() *FolderChange {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *GetRecordsRequest) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+type GetRecordsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of latest, and then each one's parent, up to 1,024 and 1 MiB.
+	Records       [][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRecordsResponse) Reset() {
+	*x = GetRecordsResponse{}
+	mi := &file_korvane_v1_seals_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRecordsResponse) ProtoMessage() {}
+
+func (x *GetRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_seals_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRecordsResponse.ProtoReflect.Descriptor instead.
+func (*GetRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_seals_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetRecordsResponse) GetRecords() [][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 var File_korvane_v1_seals_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_seals_proto_rawDesc = "" +
@@ -373,11 +577,25 @@ const file_korvane_v1_seals_proto_rawDesc = "" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\fR\x06folder\"C\n" +
 	"\x0fGetSealResponse\x120\n" +
-	"\x06sealed\x18\x01 \x01(\v2\x18.korvane.v1.SealedFolderR\x06sealed2\x9e\x01\n" +
+	"\x06sealed\x18\x01 \x01(\v2\x18.korvane.v1.SealedFolderR\x06sealed\"T\n" +
+	"\x12KeepRecordsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x18\n" +
+	"\arecords\x18\x02 \x03(\fR\arecords\"3\n" +
+	"\x13KeepRecordsResponse\x12\x1c\n" +
+	"\tcontested\x18\x01 \x01(\bR\tcontested\"\x81\x01\n" +
+	"\x11GetRecordsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
+	"\x06latest\x18\x02 \x01(\v2\x18.korvane.v1.FolderChangeR\x06latest\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\".\n" +
+	"\x12GetRecordsResponse\x12\x18\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords2\xbb\x02\n" +
 	"\vSealService\x12K\n" +
 	"\n" +
 	"SubmitSeal\x12\x1d.korvane.v1.SubmitSealRequest\x1a\x1e.korvane.v1.SubmitSealResponse\x12B\n" +
-	"\aGetSeal\x12\x1a.korvane.v1.GetSealRequest\x1a\x1b.korvane.v1.GetSealResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\aGetSeal\x12\x1a.korvane.v1.GetSealRequest\x1a\x1b.korvane.v1.GetSealResponse\x12N\n" +
+	"\vKeepRecords\x12\x1e.korvane.v1.KeepRecordsRequest\x1a\x1f.korvane.v1.KeepRecordsResponse\x12K\n" +
+	"\n" +
+	"GetRecords\x12\x1d.korvane.v1.GetRecordsRequest\x1a\x1e.korvane.v1.GetRecordsResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_seals_proto_rawDescOnce sync.Once
@@ -391,33 +609,44 @@ func file_korvane_v1_seals_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_seals_proto_rawDescData
 }
 
-var file_korvane_v1_seals_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_korvane_v1_seals_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_korvane_v1_seals_proto_goTypes = []any{
-	(*FolderChange)(nil),       // 0: korvane.v1.FolderChange
-	(*SealedFolder)(nil),       // 1: korvane.v1.SealedFolder
-	(*SubmitSealRequest)(nil),  // 2: korvane.v1.SubmitSealRequest
-	(*SubmitSealResponse)(nil), // 3: korvane.v1.SubmitSealResponse
-	(*GetSealRequest)(nil),     // 4: korvane.v1.GetSealRequest
-	(*GetSealResponse)(nil),    // 5: korvane.v1.GetSealResponse
-	(*Pass)(nil),               // 6: korvane.v1.Pass
+	(*FolderChange)(nil),        // 0: korvane.v1.FolderChange
+	(*SealedFolder)(nil),        // 1: korvane.v1.SealedFolder
+	(*SubmitSealRequest)(nil),   // 2: korvane.v1.SubmitSealRequest
+	(*SubmitSealResponse)(nil),  // 3: korvane.v1.SubmitSealResponse
+	(*GetSealRequest)(nil),      // 4: korvane.v1.GetSealRequest
+	(*GetSealResponse)(nil),     // 5: korvane.v1.GetSealResponse
+	(*KeepRecordsRequest)(nil),  // 6: korvane.v1.KeepRecordsRequest
+	(*KeepRecordsResponse)(nil), // 7: korvane.v1.KeepRecordsResponse
+	(*GetRecordsRequest)(nil),   // 8: korvane.v1.GetRecordsRequest
+	(*GetRecordsResponse)(nil),  // 9: korvane.v1.GetRecordsResponse
+	(*Pass)(nil),                // 10: korvane.v1.Pass
 }
 var file_korvane_v1_seals_proto_depIdxs = []int32{
-	0, // 0: korvane.v1.SealedFolder.latest:type_name -> korvane.v1.FolderChange
-	6, // 1: korvane.v1.SubmitSealRequest.pass:type_name -> korvane.v1.Pass
-	0, // 2: korvane.v1.SubmitSealRequest.replaces:type_name -> korvane.v1.FolderChange
-	0, // 3: korvane.v1.SubmitSealRequest.latest:type_name -> korvane.v1.FolderChange
-	1, // 4: korvane.v1.SubmitSealResponse.sealed:type_name -> korvane.v1.SealedFolder
-	6, // 5: korvane.v1.GetSealRequest.pass:type_name -> korvane.v1.Pass
-	1, // 6: korvane.v1.GetSealResponse.sealed:type_name -> korvane.v1.SealedFolder
-	2, // 7: korvane.v1.SealService.SubmitSeal:input_type -> korvane.v1.SubmitSealRequest
-	4, // 8: korvane.v1.SealService.GetSeal:input_type -> korvane.v1.GetSealRequest
-	3, // 9: korvane.v1.SealService.SubmitSeal:output_type -> korvane.v1.SubmitSealResponse
-	5, // 10: korvane.v1.SealService.GetSeal:output_type -> korvane.v1.GetSealResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: korvane.v1.SealedFolder.latest:type_name -> korvane.v1.FolderChange
+	10, // 1: korvane.v1.SubmitSealRequest.pass:type_name -> korvane.v1.Pass
+	0,  // 2: korvane.v1.SubmitSealRequest.replaces:type_name -> korvane.v1.FolderChange
+	0,  // 3: korvane.v1.SubmitSealRequest.latest:type_name -> korvane.v1.FolderChange
+	1,  // 4: korvane.v1.SubmitSealResponse.sealed:type_name -> korvane.v1.SealedFolder
+	10, // 5: korvane.v1.GetSealRequest.pass:type_name -> korvane.v1.Pass
+	1,  // 6: korvane.v1.GetSealResponse.sealed:type_name -> korvane.v1.SealedFolder
+	10, // 7: korvane.v1.KeepRecordsRequest.pass:type_name -> korvane.v1.Pass
+	10, // 8: korvane.v1.GetRecordsRequest.pass:type_name -> korvane.v1.Pass
+	0,  // 9: korvane.v1.GetRecordsRequest.latest:type_name -> korvane.v1.FolderChange
+	2,  // 10: korvane.v1.SealService.SubmitSeal:input_type -> korvane.v1.SubmitSealRequest
+	4,  // 11: korvane.v1.SealService.GetSeal:input_type -> korvane.v1.GetSealRequest
+	6,  // 12: korvane.v1.SealService.KeepRecords:input_type -> korvane.v1.KeepRecordsRequest
+	8,  // 13: korvane.v1.SealService.GetRecords:input_type -> korvane.v1.GetRecordsRequest
+	3,  // 14: korvane.v1.SealService.SubmitSeal:output_type -> korvane.v1.SubmitSealResponse
+	5,  // 15: korvane.v1.SealService.GetSeal:output_type -> korvane.v1.GetSealResponse
+	7,  // 16: korvane.v1.SealService.KeepRecords:output_type -> korvane.v1.KeepRecordsResponse
+	9,  // 17: korvane.v1.SealService.GetRecords:output_type -> korvane.v1.GetRecordsResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_seals_proto_init() }
@@ -432,7 +661,7 @@ func file_korvane_v1_seals_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_seals_proto_rawDesc), len(file_korvane_v1_seals_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,6 +60,7 @@ const (
 	Transactions
 	Mandates
 	Seals
+	Journals
 	Ballots
 	Reads
 	Proofs
@@ -109,7 +110,8 @@ var rooms = [roomCount]struct {
 	MixedRequests: {calls: "`Reserve` of both, until both answer", size: 4 << 10, share: 2 * api.MaxRequests, ofLog: true},
 	Transactions:  {calls: "`PlaceOrders`: its transactions, or an eighth of its postings", size: 8 << 10, share: 2 * api.MaxRequests, ofLog: true},
 	Mandates:      {calls: "`SubmitMandates`: its mandates", size: 32 << 10, share: 2 * api.MaxRequests},
-	Seals:         {calls: "`SubmitSeal`, `GetSeal`", size: 64 << 10, share: 256},
+	Seals:         {calls: "`SubmitSeal`, `GetSeal`, `KeepRecords` of up to 16 KiB", size: 64 << 10, share: 256},
+	Journals:      {calls: "a longer `KeepRecords`: one for each 4 KiB; `GetRecords`: 256", size: 32 << 10, share: 2 << 10},
 	Ballots:       {calls: "`CastBallot`, `GetMotions`", size: 1 << 10, share: 128, audience: operators},
 
 	Reads: {

@@ -75,7 +75,10 @@ func (a *authority) serveAPI() error {
 		return err
 	}
 	s := newService(a)
-	seals := newSealService(s)
+	seals, err := newSealService(s)
+	if err != nil {
+		return err
+	}
 	mandates := newMandateService(s, feeds)
 	apiserver.API(a.shards.Scheduler, a.shards.Cycles, a.scheduler.staffing, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)

@@ -2,6 +2,10 @@ package authority
 
 import (
 	"context"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -9,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/core/council/sealbook"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/storage/journals"
 	"korvane.example/korvane/protocol"
 )
 
@@ -43,12 +48,24 @@ type sealService struct {
 	// room is its own, since a gateway seals a revocation before it signs that.
 	room     *apiserver.Queue
 	inFlight apiserver.InFlight[protocol.GatewaySeal]
+
+	shelf      *journals.Shelf
+	bulk       *apiserver.Queue
+	complaints rate.Sometimes
 }
 
-func newSealService(s *service) *sealService {
-	seals := &sealService{service: s, room: s.shards.Scheduler.Queue(apiserver.Seals)}
+func newSealService(s *service) (*sealService, error) {
+	shelf, err := journals.Open(filepath.Join(s.node.Config.DataDir, "journals"), s.node.Now)
+	if err != nil {
+		return nil, err
+	}
+	seals := &sealService{
+		service: s, room: s.shards.Scheduler.Queue(apiserver.Seals),
+		shelf: shelf, bulk: s.shards.Scheduler.Queue(apiserver.Journals), complaints: rate.Sometimes{Interval: time.Minute},
+	}
+	s.node.Go(seals.lapseRecords)
 	seals.inFlight.ID = func(s *protocol.GatewaySeal) string { return string(s.Folder[:]) }
-	return seals
+	return seals, nil
 }
 
 // enter takes room for a call, and returns the seals as of the end of the log.

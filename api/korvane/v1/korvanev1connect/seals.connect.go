@@ -30,6 +30,10 @@ const (
 	SealServiceSubmitSealProcedure = "/korvane.v1.SealService/SubmitSeal"
 	// SealServiceGetSealProcedure is the procedure name of the SealService's GetSeal RPC.
 	SealServiceGetSealProcedure = "/korvane.v1.SealService/GetSeal"
+	// SealServiceKeepRecordsProcedure is the procedure name of the SealService's KeepRecords RPC.
+	SealServiceKeepRecordsProcedure = "/korvane.v1.SealService/KeepRecords"
+	// SealServiceGetRecordsProcedure is the procedure name of the SealService's GetRecords RPC.
+	SealServiceGetRecordsProcedure = "/korvane.v1.SealService/GetRecords"
 )
 
 var (
@@ -47,6 +51,20 @@ var (
 			Procedure:  SealServiceGetSealProcedure,
 		}
 	})
+	sealServiceKeepRecordsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_seals_proto.Services().ByName("SealService").Methods().ByName("KeepRecords"),
+			Procedure:  SealServiceKeepRecordsProcedure,
+		}
+	})
+	sealServiceGetRecordsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_seals_proto.Services().ByName("SealService").Methods().ByName("GetRecords"),
+			Procedure:  SealServiceGetRecordsProcedure,
+		}
+	})
 )
 
 // SealServiceClient is a client for the korvane.v1.SealService service.
@@ -55,6 +73,10 @@ type SealServiceClient interface {
 	SubmitSeal(context.Context, *v1.SubmitSealRequest) (*v1.SubmitSealResponse, error)
 	// Reads a folder's last seal. Believe the answer from five.
 	GetSeal(context.Context, *v1.GetSealRequest) (*v1.GetSealResponse, error)
+	// Saves encrypted records of a folder's journal on this authority's disk. Give them to five before their seal.
+	KeepRecords(context.Context, *v1.KeepRecordsRequest) (*v1.KeepRecordsResponse, error)
+	// Reads such records. Check each by its hash, and believe five that have none.
+	GetRecords(context.Context, *v1.GetRecordsRequest) (*v1.GetRecordsResponse, error)
 }
 
 // NewSealServiceClient constructs a client for the korvane.v1.SealService service. Multiple service
@@ -69,6 +91,10 @@ type SealServiceHandler interface {
 	SubmitSeal(context.Context, *v1.SubmitSealRequest) (*v1.SubmitSealResponse, error)
 	// Reads a folder's last seal. Believe the answer from five.
 	GetSeal(context.Context, *v1.GetSealRequest) (*v1.GetSealResponse, error)
+	// Saves encrypted records of a folder's journal on this authority's disk. Give them to five before their seal.
+	KeepRecords(context.Context, *v1.KeepRecordsRequest) (*v1.KeepRecordsResponse, error)
+	// Reads such records. Check each by its hash, and believe five that have none.
+	GetRecords(context.Context, *v1.GetRecordsRequest) (*v1.GetRecordsResponse, error)
 }
 
 // RegisterSealServiceHandler registers svc as the korvane.v1.SealService implementation on server.
@@ -77,6 +103,8 @@ func RegisterSealServiceHandler(server *connect.Server, svc SealServiceHandler) 
 	server.Register(
 		connect.Method{Spec: sealServiceSubmitSealSpec(), Handler: adapter.submitSeal},
 		connect.Method{Spec: sealServiceGetSealSpec(), Handler: adapter.getSeal},
+		connect.Method{Spec: sealServiceKeepRecordsSpec(), Handler: adapter.keepRecords},
+		connect.Method{Spec: sealServiceGetRecordsSpec(), Handler: adapter.getRecords},
 	)
 }
 
@@ -89,6 +117,14 @@ func (UnimplementedSealServiceHandler) SubmitSeal(context.Context, *v1.SubmitSea
 
 func (UnimplementedSealServiceHandler) GetSeal(context.Context, *v1.GetSealRequest) (*v1.GetSealResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.SealService.GetSeal is not implemented")
+}
+
+func (UnimplementedSealServiceHandler) KeepRecords(context.Context, *v1.KeepRecordsRequest) (*v1.KeepRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.SealService.KeepRecords is not implemented")
+}
+
+func (UnimplementedSealServiceHandler) GetRecords(context.Context, *v1.GetRecordsRequest) (*v1.GetRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.SealService.GetRecords is not implemented")
 }
 
 type sealServiceClient struct {
@@ -106,6 +142,22 @@ func (c *sealServiceClient) SubmitSeal(ctx context.Context, req *v1.SubmitSealRe
 func (c *sealServiceClient) GetSeal(ctx context.Context, req *v1.GetSealRequest) (*v1.GetSealResponse, error) {
 	var res v1.GetSealResponse
 	if err := c.client.CallUnary(ctx, sealServiceGetSealSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sealServiceClient) KeepRecords(ctx context.Context, req *v1.KeepRecordsRequest) (*v1.KeepRecordsResponse, error) {
+	var res v1.KeepRecordsResponse
+	if err := c.client.CallUnary(ctx, sealServiceKeepRecordsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sealServiceClient) GetRecords(ctx context.Context, req *v1.GetRecordsRequest) (*v1.GetRecordsResponse, error) {
+	var res v1.GetRecordsResponse
+	if err := c.client.CallUnary(ctx, sealServiceGetRecordsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -131,6 +183,30 @@ func (h sealServiceHandler) getSeal(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.GetSeal(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sealServiceHandler) keepRecords(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.KeepRecordsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.KeepRecords(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sealServiceHandler) getRecords(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetRecordsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetRecords(ctx, &req)
 	if err != nil {
 		return err
 	}
