@@ -229,7 +229,7 @@ currency's decimal places, or as unlimited.`,
 			return exitError{error: err, code: exitUsage}
 		}
 		words := fmt.Sprintf("cash %s and face value %s, in %s", cash, face, network.Currency.Code)
-		_, _, err = store.Change(ctx, s, func(tx *store.Tx) bool {
+		_, err = store.Set(ctx, s, func(tx *store.Tx) bool {
 			tx.SetDailySums(store.Sums{Cash: cashSum, Face: faceSum})
 			tx.Log(hostUser(), "set-sums", "", words)
 			return true

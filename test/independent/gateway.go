@@ -257,6 +257,6 @@ func (k *desk) payAcrossARestore() {
 		for r.Outcome == "unknown" && r.Reason != "FOLDER_LOCKED" && sleep(k.ctx, cycle/5) {
 			r = k.survivor.ask(k.ctx, k.token, "Instruct", i.call())
 		}
-		k.observe(gatewaySaves, "a folder that has gone back only serves reads", r.Outcome == "unknown" && r.Reason == "FOLDER_LOCKED", r)
+		k.observe(gatewaySaves, "a folder that has gone back catches up, and takes a replay for a repeat", r.Outcome == "saved", r)
 	}
 }

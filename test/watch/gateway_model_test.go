@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ type word struct {
 	result *gw.Result
 	// told has every outcome and reason that it was given.
 	told []string
+	// inDoubt says that it may be in the folder of one host alone.
+	inDoubt bool
 }
 
 func (w *word) wasTold(prefix string) bool {
@@ -49,7 +52,10 @@ func (w *word) wasTold(prefix string) bool {
 // A desk says a story's words as the manual tells it to.
 type desk struct {
 	*rand.Rand
-	g     *gateway
+	g *gateway
+	// other is the gateway on another host, to which the desk may turn.
+	other *gateway
+	hosts *rand.Rand
 	name  string
 	words []*word
 	diary []string
@@ -94,6 +100,16 @@ func (d *desk) say(w *word) {
 }
 
 func (d *desk) call(w *word) (*gw.Result, error) {
+	// Each host keeps the order of the words that it has, but two that cannot reach the council know nothing of each other's.
+	if !slices.ContainsFunc(d.words, func(w *word) bool { return w.inDoubt }) && d.hosts.IntN(2) == 0 {
+		d.g, d.other = d.other, d.g
+	}
+	r, err := d.callHere(w)
+	w.inDoubt = r.GetReason() == "NOT_SEALED" || err != nil && !strings.Contains(err.Error(), "NOT_AWAITING_APPROVAL")
+	return r, err
+}
+
+func (d *desk) callHere(w *word) (*gw.Result, error) {
 	switch w.method {
 	case "Approve":
 		answer, err := try[gw.ApproveResponse](d.g.by("chief"), w.body)
@@ -164,10 +180,11 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 	m.program = *gatewayProgram
 	m.admin(ada, "sums", "--cash", "1000.00", "--face", "unlimited")
 
-	var g gateway
+	var g, twin gateway
 	var stories []story
 	at := func(prefix string, i int) *desk {
-		return &desk{Rand: rand.New(rand.NewPCG(*intentSeed, uint64(len(stories)+1))), g: &g, name: fmt.Sprint(prefix, i)}
+		return &desk{Rand: rand.New(rand.NewPCG(*intentSeed, uint64(len(stories)+1))), g: &g, other: &twin,
+			hosts: rand.New(rand.NewPCG(*intentSeed, uint64(len(stories)+1000))), name: fmt.Sprint(prefix, i)}
 	}
 	for i := range trades {
 		stories = append(stories, &tradeStory{clerk: at("T", i), quantity: i + 1})
@@ -186,32 +203,41 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 		running.Wait()
 	}
 
-	dice := rand.New(rand.NewPCG(*intentSeed, 0))
-	faults := slices.Concat(slices.Repeat([]string{"none"}, 5), slices.Repeat([]string{"kill", "outage"}, 4), []string{"copy", "copy"})
+	dice, hosts := rand.New(rand.NewPCG(*intentSeed, 0)), rand.New(rand.NewPCG(*intentSeed, 999))
+	faults := slices.Concat(slices.Repeat([]string{"none"}, 5), slices.Repeat([]string{"kill", "outage"}, 4), []string{"restore", "restore"})
 	dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-	folder, older := filepath.Join(c.dir, ada), filepath.Join(c.dir, ada+"-older")
+	second := m
+	if m.program == "" { // The last release has no journal, so its two gateways share a folder.
+		second.desk = "-second"
+		m.tool("cp", "-a", ada, ada+second.desk)
+	}
+	folders, older := []string{ada, ada + second.desk}, ada+"-older"
+	m.tool("cp", "-a", ada, older)
 	for _, fault := range append([]string{"none"}, faults...) {
-		if _, err := os.Stat(older); fault == "copy" && err == nil {
-			fault = "restore"
-		}
 		timeout, away := hung, []protocol.NodeID(nil)
 		switch fault {
-		case "copy":
-			m.tool("cp", "-a", folder, older)
 		case "restore":
-			if m.program == "" { // The last release has no seal.
-				restored := m
-				restored.desk = "-older"
-				g = restored.gatewayWith(ada, hung)
-				together(func(s story) { s.desk().replayInVain() })
-				g.kill()
+			if m.program != "" {
+				break
 			}
+			// Both hosts go back to the last backup, and the first one's folder is the next. What was in doubt at one host alone would be lost, so it is said again first.
+			g, twin = m.gatewayWith(ada, hung), second.gatewayWith(ada, hung)
+			together(func(s story) { s.desk().endDoubts() })
+			g.kill()
+			twin.kill()
+			m.tool("mv", ada, ada+"-next")
+			for _, folder := range folders {
+				check(t, os.RemoveAll(filepath.Join(c.dir, folder)))
+				m.tool("cp", "-a", older, folder)
+			}
+			check(t, errors.Join(os.RemoveAll(filepath.Join(c.dir, older)), os.Rename(filepath.Join(c.dir, ada+"-next"), filepath.Join(c.dir, older))))
 		case "outage":
 			timeout = time.Second
 			away = [][]protocol.NodeID{localnet.All()[:3], localnet.All()[:5], reserve[:2]}[dice.IntN(3)]
 		}
 		together(func(s story) { s.desk().diary = append(s.desk().diary, "fault: "+fault) })
-		g = m.gatewayWith(ada, timeout)
+		g, twin = m.gatewayWith(ada, timeout), second.gatewayWith(ada, timeout)
+		victim := []gateway{g, twin}[hosts.IntN(2)]
 		var faulting sync.WaitGroup
 		delay := time.Duration(dice.IntN(150)) * time.Millisecond
 		faulting.Go(func() {
@@ -222,9 +248,12 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 				}
 			}
 			if fault == "kill" {
-				g.kill()
+				victim.kill()
 			}
 		})
+		if fault == "restore" {
+			together(func(s story) { s.desk().replay() })
+		}
 		together(func(s story) {
 			for d, turn := s.desk(), 0; turn < 2 && d.catchUp(); turn++ {
 				if d.words != nil && d.IntN(3) == 0 {
@@ -236,19 +265,29 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 		})
 		faulting.Wait()
 		g.kill()
+		twin.kill()
 		m.each(m.Resume, away...)
 	}
-	g = m.gatewayWith(ada, hung)
+	g, twin = m.gatewayWith(ada, hung), second.gatewayWith(ada, hung)
 	together(func(s story) {
 		s.desk().require(s.desk().catchUp(), "a call gets no answer")
 		s.judge()
 	})
 }
 
-// replayInVain says everything again to a gateway whose folder is restored. The firm then finds its latest folder, and goes on with that.
-func (d *desk) replayInVain() {
+func (d *desk) endDoubts() {
 	for _, w := range d.words {
-		r, err := d.call(w)
-		d.require(r.GetOutcome() == "unknown" && r.Reason == "FOLDER_LOCKED", "a restored folder answers %s with %v: %v", w.body, r, err)
+		for try := 0; w.inDoubt; try++ {
+			d.require(try < 3, "%s stays in doubt", w.reference)
+			d.say(w)
+			w.inDoubt = w.inDoubt && try < 3
+		}
+	}
+}
+
+// replay says everything again in any order, at either host.
+func (d *desk) replay() {
+	for _, i := range d.hosts.Perm(len(d.words)) {
+		d.say(d.words[i])
 	}
 }

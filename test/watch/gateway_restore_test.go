@@ -37,6 +37,10 @@ func (g gateway) play(day []step) {
 // replay gives a day again after a restore, one by one and then in one call. None of it may be answered, or even recorded once the folder is locked.
 func (g gateway) replay(day []step) {
 	g.t.Helper()
+	if g.catchesUp {
+		g.repeat(day)
+		return
+	}
 	var calls []string
 	for _, s := range day {
 		g.instruct(s.reference, s.kind, s.fields, locked)
@@ -50,6 +54,39 @@ func (g gateway) replay(day []step) {
 	}
 }
 
+// repeat is replay for a folder that catches up. Each instruction is answered, and none is taken for new.
+func (g gateway) repeat(day []step) {
+	g.t.Helper()
+	began := time.Now()
+	var calls []string
+	for _, s := range day {
+		calls = append(calls, instruction(s.reference, s.kind, s.fields))
+	}
+	for _, body := range append(calls, oneCall(calls...)) {
+		for _, r := range call[gw.InstructResponse](g, "%s", body).Results {
+			if r.Outcome == "unknown" {
+				g.t.Errorf("a repeat gets %v", r)
+			}
+		}
+	}
+	for _, e := range call[gw.GetLogResponse](g, "{}").Events {
+		if at, err := time.Parse(time.RFC3339, e.At); err != nil || e.Action == "instructed" && at.After(began) {
+			g.t.Errorf("a repeat is taken for new: %v: %v", e, err)
+		}
+	}
+}
+
+// lapse deletes the gateways' records at the authorities, as they do after a week.
+func (m market) lapse() {
+	for _, id := range localnet.All()[:protocol.Authorities] {
+		files, err := filepath.Glob(filepath.Join(m.DataDir(id), "journals", "*"))
+		check(m.t, err)
+		for _, file := range files {
+			check(m.t, os.Remove(file))
+		}
+	}
+}
+
 const locked = "unknown FOLDER_LOCKED"
 
 // backUp copies the folder, and returns the gateway that then runs on it.
@@ -60,11 +97,14 @@ func (g gateway) backUp() gateway {
 	return g.gatewayWith(g.firm, hung)
 }
 
-// restore puts that copy back.
+// restore puts that copy back. Unless the market says otherwise, that is too late for it to catch up.
 func (g gateway) restore(flags ...string) gateway {
 	g.kill()
 	check(g.t, os.RemoveAll(filepath.Join(g.dir, g.firm)))
 	g.tool("mv", g.firm+"-older", g.firm)
+	if !g.catchesUp {
+		g.lapse()
+	}
 	return g.gatewayWith(g.firm, hung, flags...)
 }
 
@@ -130,7 +170,7 @@ func TestRestoredFolders(t *testing.T) {
 		{"AWordSparesWhatFollowedIt", aWordSparesWhatFollowedIt}, {"AWordThatWasOverStaysSo", aWordThatWasOverStaysSo}, {"AnotherDesksVetoStands", anotherDesksVetoStands},
 		{"ARefusedSideOutdoesNothing", aRefusedSideOutdoesNothing}, {"AnUnsentMarkStaysOutdone", anUnsentMarkStaysOutdone}, {"AMarkOfAPairStaysOutdone", aMarkOfAPairStaysOutdone},
 		{"AWordOnWhatWasUnsentActsOnce", aWordOnWhatWasUnsentActsOnce}, {"APersonReachesACorrectionFromAnotherDesk", aPersonReachesACorrectionFromAnotherDesk},
-		{"AnEarlyReleaseSparesAnotherDesksHold", anEarlyReleaseSparesAnotherDesksHold}, {"TwoPersonsUnlock", twoPersonsUnlock}, {"ACopyThatActsLocksTheOther", aCopyThatActsLocksTheOther},
+		{"AnEarlyReleaseSparesAnotherDesksHold", anEarlyReleaseSparesAnotherDesksHold}, {"TwoPersonsUnlock", twoPersonsUnlock}, {"ACopyActsBesideTheOther", aCopyActsBesideTheOther},
 		{"TwoDesksMayUseOneReference", twoDesksMayUseOneReference}, {"ADrawIsHeldThoughItsReservationHasEnded", aDrawIsHeldThoughItsReservationHasEnded},
 		{"MandatesThatWereOverStaySo", mandatesThatWereOverStaySo}, {"ALostRevocationIsGivenAgain", aLostRevocationIsGivenAgain},
 		{"ARefusalStands", aRefusalStands}, {"ARefusalOutlastsAnOutage", aRefusalOutlastsAnOutage}, {"ANewKeyRevivesNothing", aNewKeyRevivesNothing},
@@ -138,6 +178,24 @@ func TestRestoredFolders(t *testing.T) {
 		t.Run(part.name, func(t *testing.T) {
 			check(t, errors.Join(os.RemoveAll(filepath.Join(c.dir, ada)), os.RemoveAll(filepath.Join(c.dir, bob))))
 			part.run(plainMarket(&cluster{Cluster: c.Cluster, t: t, dir: c.dir, sdk: c.sdk}))
+		})
+	}
+}
+
+// These parts of TestRestoredFolders end in the same way if the folder catches up, and answers the replay.
+func TestAReplayAfterARestoreIsARepeat(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	for _, part := range []func(market){
+		aWordSparesWhatFollowedIt, aWordThatWasOverStaysSo, aRefusedSideOutdoesNothing, anUnsentMarkStaysOutdone, aMarkOfAPairStaysOutdone,
+		aWordOnWhatWasUnsentActsOnce, anEarlyReleaseSparesAnotherDesksHold, aNewKeyRevivesNothing,
+	} {
+		t.Run("", func(t *testing.T) {
+			check(t, errors.Join(os.RemoveAll(filepath.Join(c.dir, ada)), os.RemoveAll(filepath.Join(c.dir, bob))))
+			m := plainMarket(&cluster{Cluster: c.Cluster, t: t, dir: c.dir, sdk: c.sdk})
+			m.catchesUp = true
+			part(m)
 		})
 	}
 }
@@ -375,7 +433,7 @@ func twoPersonsUnlock(m market) {
 }
 
 // A standby is started beside its primary, and then each is called.
-func aCopyThatActsLocksTheOther(m market) {
+func aCopyActsBesideTheOther(m market) {
 	primary := m.gatewayWith(ada, hung)
 	primary.instruct("k1", "trade", m.deal("k1", "1.00"), "signed")
 	primary = primary.backUp()
@@ -384,7 +442,8 @@ func aCopyThatActsLocksTheOther(m market) {
 	standby.comesToHealth("SERVING")
 	primary.comesToHealth("SERVING")
 	standby.instruct("k2", "trade", m.deal("k2", "1.00"), "signed")
-	primary.instruct("k3", "trade", m.deal("k3", "1.00"), locked)
+	primary.instruct("k2", "trade", m.deal("k3", "1.00"), "refused REFERENCE_REUSED")
+	primary.instruct("k3", "trade", m.deal("k2", "1.00"), "refused TRADE_REPEATED")
 	standby.instruct("k4", "trade", m.deal("k4", "1.00"), "signed")
 }
 

@@ -43,6 +43,8 @@ type market struct {
 	program string
 	// desk follows the firm's name in that of its folder.
 	desk string
+	// catchesUp says that the authorities still have the records that a restored folder lacks.
+	catchesUp bool
 }
 
 // TestGateways has its parts share one cluster, one after another.

@@ -49,7 +49,10 @@ func (s *sealService) GetRecords(ctx context.Context, request *pb.GetRecordsRequ
 	return &pb.GetRecordsResponse{Records: records}, s.ofShelf(ctx, err)
 }
 
-func (s *sealService) firmOf(authToken *pb.Pass) string { return authToken.GetMember() }
+// firmOf gives an account no room beside its owner's.
+func (s *sealService) firmOf(authToken *pb.Pass) string {
+	return s.node.Net().FirmNamed(authToken.GetMember())
+}
 
 func (s *sealService) ofShelf(ctx context.Context, err error) error {
 	switch {

@@ -219,6 +219,7 @@ func ownReferenceIn(t *gw.Target) string {
 func (g *Gateway) fillAccounts(ctx context.Context, instructions []*gw.Instruction) (err error) {
 	lacksOne := func(in *gw.Instruction) bool { return in.Account == "" && ownReferenceIn(store.TargetOf(in)) != "" }
 	if len(g.owned()) > 0 && slices.ContainsFunc(instructions, lacksOne) {
+		_ = g.catchUp(ctx) // If the council is away, nothing is answered.
 		inCall := map[string]*gw.Instruction{}
 		for _, in := range slices.Backward(instructions) {
 			inCall[in.Reference] = in
@@ -308,6 +309,9 @@ func (g *Gateway) planOwn(in *gw.Instruction) (plan, error) {
 func (g *Gateway) holder(ctx context.Context, account, reference string) (*Gateway, error) {
 	if reference == "" {
 		return g.named(ctx, account)
+	}
+	if len(g.owned()) > 0 {
+		_ = g.catchUp(ctx) // A read may lag.
 	}
 	e, err := g.entry(ctx, reference)
 	if err != nil {

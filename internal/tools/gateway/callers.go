@@ -52,7 +52,7 @@ func SetCaller(ctx context.Context, s *store.Store, by, name string, rights []st
 		}
 		c.Password = users[name]
 	}
-	done, _, err := store.Change(ctx, s, func(tx *store.Tx) bool {
+	done, err := store.Set(ctx, s, func(tx *store.Tx) bool {
 		if len(rights) == 0 && !slices.ContainsFunc(tx.Callers(), func(old store.Caller) bool { return strings.EqualFold(old.Name, name) }) {
 			return false
 		}

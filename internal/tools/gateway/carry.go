@@ -140,7 +140,7 @@ func (g *Gateway) conclude(ctx context.Context, orders []*order, epochs map[uint
 		})
 		return
 	}
-	transact := func(write func(*store.Tx) bool) (bool, error) {
+	transact := func(write func(*store.Tx) []*order) ([]*order, error) {
 		if sealed {
 			return commit(ctx, g, write)
 		}

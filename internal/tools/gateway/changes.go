@@ -85,7 +85,7 @@ func (f *finding) subject(which mark) subject {
 //
 // It comes after the read of the versions. So a word that it misses can only be sent for those versions or later ones, and ends up last.
 func (g *Gateway) overruled(ctx context.Context, orders []*order, found []*finding) ([]bool, error) {
-	later, err := store.View(ctx, g.store, func(tx *store.Tx) []*order { return g.names(tx).laterChanges(orders, found) })
+	later, err := viewLatest(ctx, g, func(tx *store.Tx) []*order { return g.names(tx).laterChanges(orders, found) })
 	if err != nil {
 		return nil, err
 	}

@@ -264,6 +264,7 @@ func itsTarget(o *order) target { return *o.target }
 func (g *Gateway) find(ctx context.Context, t target) (*finding, *gw.Record, error) {
 	f := &finding{target: t, number: math.MaxUint64}
 	g.learnOfRecoveries(ctx)
+	stale := g.catchUp(ctx)
 	doubted, err := store.View(ctx, g.store, func(tx *store.Tx) bool {
 		n := g.names(tx)
 		n.resolve(f)
@@ -275,7 +276,7 @@ func (g *Gateway) find(ctx context.Context, t target) (*finding, *gw.Record, err
 	var shown *gw.Result
 	switch m := f.maker; {
 	case m == nil && t.own != "":
-		return nil, nil, g.whyNoEntry(ctx)
+		return nil, nil, cmp.Or(stale, g.whyNoEntry(ctx))
 	case m == nil || t.reference() == "":
 		return f, nil, g.look(ctx, []*finding{f})
 	case m.row != nil && !m.entry.Unsent() && !ended(&m.entry):

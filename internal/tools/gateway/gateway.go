@@ -65,7 +65,7 @@ type common struct {
 	// recovered gives the epoch of a group's last recovery.
 	recovered func(protocol.Group) uint32
 	// evidenceLosses counts the times that the folder's counterfoils have been given up.
-	evidenceLosses uint32
+	evidenceLosses atomic.Uint32
 	// inherited is the number of the last entry that an earlier release has taken.
 	inherited uint64
 
@@ -110,20 +110,24 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 	if owner != self {
 		return nil, fmt.Errorf("the folder is that of %s, and not of %s", owner, self)
 	}
-	losses, err := s.EvidenceLosses(ctx)
-	if err != nil {
-		return nil, err
-	}
-	inherited, err := store.View(ctx, s, (*store.Tx).Inherited)
-	if err != nil {
+	if err := s.CheckEvidence(ctx); err != nil {
 		return nil, err
 	}
 	recovered := func(group protocol.Group) uint32 { return c.Network().Roster().Recovered(group) }
 	g := &Gateway{firm: firm, network: firm, bars: barSweep{turn: semaphore.NewWeighted(1)}}
 	g.common = &common{
 		client: c, accounts: accounts{house: g}, store: s, timeout: timeout, log: log, now: time.Now, recovered: recovered,
-		evidenceLosses: uint32(losses), inherited: inherited, callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
+		callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
 		sealer: newSealer(s, firm, timeout, log), attended: attended{calls: map[string]int{}},
+	}
+	g.sealer.prepare = g.takeDisplaced
+	g.sealer.learn = g.learnOfLosses
+	g.inherited, err = store.View(ctx, s, func(tx *store.Tx) uint64 {
+		g.learnOfLosses(tx)
+		return tx.Inherited()
+	})
+	if err != nil {
+		return nil, err
 	}
 	return g, nil
 }

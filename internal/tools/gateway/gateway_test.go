@@ -92,6 +92,7 @@ type fixture struct {
 	*Gateway
 	key      *jammedKey
 	council  *fakeCouncil
+	line     line
 	dir, url string
 	tokens   map[string]string
 	// ahead is how far the gateway's clock is past noon.
@@ -141,7 +142,8 @@ func (f *fixture) serve(c *client.Client, s *store.Store) {
 	f.must(err)
 	f.network = emptyNetwork{f.firm, f.key}
 	f.SetAccountKeys(f.accountKeys)
-	f.sealer.notary = f.council
+	f.line.fakeCouncil = f.council
+	f.sealer.notary = &f.line
 	f.now = func() time.Time { return time.Date(2027, 1, 4, 12, 0, 0, int(f.ahead.Load()), time.UTC) }
 	ctx, cancel := context.WithCancel(f.Context())
 	urls, ended, g := make(chan string), make(chan error), f.Gateway

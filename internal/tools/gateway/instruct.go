@@ -176,7 +176,7 @@ func (n *names) take(orders []*order) {
 	}
 	var earlier []*order
 	for _, o := range orders {
-		o.entry.At = now
+		o.entry.At = cmp.Or(o.entry.At, now)
 		if old := n.Entry(o.Reference); old != nil {
 			n.repeat(o, old)
 		} else {

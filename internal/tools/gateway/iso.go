@@ -27,7 +27,7 @@ import (
 
 // SetParty lets just these BICs, LEIs and account numbers stand for a member. By says who does this, for the log.
 func SetParty(ctx context.Context, s *store.Store, by, member string, codes []string) error {
-	fault, _, err := store.Change(ctx, s, func(tx *store.Tx) error {
+	fault, err := store.Set(ctx, s, func(tx *store.Tx) error {
 		directory, _ := tx.Parties()
 		for _, code := range codes {
 			if other := directory[code]; other != "" && other != member {

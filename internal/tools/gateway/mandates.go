@@ -237,7 +237,7 @@ func (g *Gateway) readMandate(m protocol.Mandate, stopped bool) sender {
 		if err != nil {
 			return ofError(err)
 		}
-		s, err := store.View(ctx, g.store, func(tx *store.Tx) standing { return g.names(tx).standing(e, m.Venue, last) })
+		s, err := viewLatest(ctx, g, func(tx *store.Tx) standing { return g.names(tx).standing(e, m.Venue, last) })
 		switch {
 		case err != nil:
 			return ofError(err)

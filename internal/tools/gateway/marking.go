@@ -257,6 +257,7 @@ func (m *marking) unasked(t *tradeChanges, tries []store.Try, orders []*order) (
 // decide gives its result to each change of a trade that needs no row, and notes the row for the others. It notes those
 // results in the same transaction, so that no other call can make a try for a change that is refused here.
 func (m *marking) decide(n *names, t *tradeChanges, orders []*order, overruled []bool) {
+	t.riding = nil // The transaction may run again.
 	tries := m.triesOn(n.Tx, t, orders)
 	if m.unasked(t, tries, orders) != nil {
 		return // Another call has made a try meanwhile.

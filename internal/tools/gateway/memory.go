@@ -18,7 +18,14 @@ func (g *Gateway) lastRecovery(p *plan) (epoch uint32) {
 			epoch = max(epoch, g.recovered(group))
 		}
 	}
-	return epoch + g.evidenceLosses
+	return epoch + g.evidenceLosses.Load()
+}
+
+// learnOfLosses heeds those of every copy of the folder, since they all note epochs in it.
+func (g *Gateway) learnOfLosses(tx *store.Tx) {
+	for losses, known := uint32(tx.EvidenceLosses()), uint32(0); known < losses; known = g.evidenceLosses.Load() {
+		g.evidenceLosses.CompareAndSwap(known, losses)
+	}
 }
 
 // mayBeLost reports whether an instruction was saved by a group that has been recovered since.

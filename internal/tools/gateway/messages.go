@@ -135,6 +135,7 @@ func messagesIn(r *http.Request) (messages []*message, several bool, _ error) {
 
 // carryOutMessages gives each message its answer, or its error.
 func (g *Gateway) carryOutMessages(ctx context.Context, messages []*message, tolerance string) error {
+	_ = g.catchUp(ctx) // Another host may have refused one of them. If the council is away, nothing is answered.
 	s, directory, err := g.statement(ctx)
 	if err != nil {
 		return err

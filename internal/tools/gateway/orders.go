@@ -104,30 +104,36 @@ func each(ctx context.Context, orders []*order, senderOf func(*order) sender) {
 	_ = group.Wait() // None fails.
 }
 
-// update lets a transaction change some orders, and has that sealed. It works on copies, since a transaction may fail, or outlast its caller.
+// update lets a transaction change some orders, and has that sealed. It works on copies, since a transaction may fail, run again, or outlast its caller.
 // After an error the orders have no results: an answer that is not sealed could be contradicted by the next.
 func (g *Gateway) update(ctx context.Context, orders []*order, change func(*names, []*order)) error {
-	return g.updateBy(orders, change, func(write func(*store.Tx) bool) (bool, error) { return commit(ctx, g, write) })
+	return g.updateBy(orders, change, func(write func(*store.Tx) []*order) ([]*order, error) { return commit(ctx, g, write) })
 }
 
-func (g *Gateway) updateBy(orders []*order, change func(*names, []*order), transact func(func(*store.Tx) bool) (bool, error)) error {
+func (g *Gateway) updateBy(orders []*order, change func(*names, []*order), transact func(func(*store.Tx) []*order) ([]*order, error)) error {
 	if len(orders) == 0 {
 		return nil
 	}
-	copies := make([]*order, len(orders))
-	for i, o := range orders {
-		copies[i] = new(*o)
-	}
-	_, err := transact(func(tx *store.Tx) bool {
-		change(g.names(tx), copies)
-		return true
+	given := copies(orders)
+	changed, err := transact(func(tx *store.Tx) []*order {
+		changed := copies(given)
+		change(g.names(tx), changed)
+		return changed
 	})
 	for i, o := range orders {
 		if err == nil {
-			*o = *copies[i]
+			*o = *changed[i]
 		} else {
 			o.result = nil
 		}
 	}
 	return err
+}
+
+func copies(orders []*order) []*order {
+	all := make([]*order, len(orders))
+	for i, o := range orders {
+		all[i] = new(*o)
+	}
+	return all
 }

@@ -22,7 +22,7 @@ type pointsKey struct{}
 
 func (g *Gateway) withPoints(ctx context.Context) context.Context {
 	p := &points{client: g.client}
-	return context.WithValue(client.WithReader(ctx, &p.reader), pointsKey{}, p)
+	return context.WithValue(client.WithReader(store.AsOneTask(ctx), &p.reader), pointsKey{}, p)
 }
 
 func pointsOf(ctx context.Context) *points { return ctx.Value(pointsKey{}).(*points) }

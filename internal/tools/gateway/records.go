@@ -20,6 +20,7 @@ func (g *Gateway) ListOpen(ctx context.Context, request *gw.ListOpenRequest) (*g
 		return nil, refuse(badField, "outcome must be awaiting_approval, withheld, unknown, provisional or refused.")
 	}
 	var more, unswept bool
+	stale := g.catchUp(ctx)
 	entries, err := store.View(ctx, g.store, func(tx *store.Tx) (page []*store.Entry) {
 		page, more = list(tx, request.Outcome, request.After, pageSize)
 		unswept = slices.ContainsFunc(g.served(), func(a *Gateway) bool {
@@ -33,7 +34,7 @@ func (g *Gateway) ListOpen(ctx context.Context, request *gw.ListOpenRequest) (*g
 		response.Next = entries[len(entries)-1].Number
 	}
 	unvouched := g.vouch(ctx)
-	response.Incomplete = response.Incomplete || unvouched != nil
+	response.Incomplete = response.Incomplete || unvouched != nil || stale != nil
 	for _, e := range entries {
 		record, unreadable := recordOf(e)
 		record.Result = doubt(record.Result, unvouched)
@@ -45,6 +46,7 @@ func (g *Gateway) ListOpen(ctx context.Context, request *gw.ListOpenRequest) (*g
 
 // GetLog implements the API.
 func (g *Gateway) GetLog(ctx context.Context, request *gw.GetLogRequest) (*gw.GetLogResponse, error) {
+	_ = g.patiently(ctx, g.sealer.sealAll) // Until a line is sealed, another host's can take its number.
 	events, err := ReadLog(ctx, g.store, request.After)
 	return &gw.GetLogResponse{Events: events}, err
 }
@@ -73,6 +75,7 @@ func ofEvent(e store.Event) *gw.Event {
 
 // ListTurnedAway implements the API.
 func (g *Gateway) ListTurnedAway(ctx context.Context, request *gw.ListTurnedAwayRequest) (*gw.ListTurnedAwayResponse, error) {
+	_ = g.catchUp(ctx) // A read may lag.
 	return store.View(ctx, g.store, func(tx *store.Tx) *gw.ListTurnedAwayResponse {
 		response, events := new(gw.ListTurnedAwayResponse), tx.TurnedAway(request.After, pageSize+1)
 		if len(events) > pageSize {
@@ -91,6 +94,7 @@ func (g *Gateway) ListTurnedAway(ctx context.Context, request *gw.ListTurnedAway
 
 // GetInfo implements the API.
 func (g *Gateway) GetInfo(ctx context.Context, _ *gw.GetInfoRequest) (*gw.GetInfoResponse, error) {
+	_ = g.catchUp(ctx) // A read may lag.
 	net, caller := g.client.Network(), callerOf(ctx)
 	var accounts []string
 	for _, a := range g.served()[1:] {

@@ -58,7 +58,7 @@ func (g *Gateway) retry(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	// start returns what is closed when the orders have been tried. They go in small lots, so that a shard which is away keeps few others back.
-	start := func(orders []*order) <-chan struct{} {
+	start := func(ctx context.Context, orders []*order) <-chan struct{} {
 		var tried sync.WaitGroup
 		g.attended.add(orders, 1)
 		for lot := range slices.Chunk(orders, len(orders)/sideBySide+1) {
@@ -80,20 +80,24 @@ func (g *Gateway) retry(ctx context.Context) {
 		return done
 	}
 	for idle.For(ctx, retryInterval) == nil {
+		ctx := store.AsOneTask(ctx)
 		orders := g.dueRetries(ctx)
 		if orders == nil {
 			continue
 		}
 		select {
-		case <-start(those(orders, func(o *order) bool { return o.GetHold() == nil })):
+		case <-start(ctx, those(orders, func(o *order) bool { return o.GetHold() == nil })):
 		case <-time.After(revocationsLead):
 		}
-		start(those(orders, func(o *order) bool { return o.GetHold() != nil }))
+		start(ctx, those(orders, func(o *order) bool { return o.GetHold() != nil }))
 	}
 }
 
 // dueRetries returns nothing while the folder cannot be sealed.
 func (g *Gateway) dueRetries(ctx context.Context) []*order {
+	if displaced, _ := store.View(ctx, g.store, (*store.Tx).HasOutbox); displaced {
+		_, _ = commit(ctx, g, (*store.Tx).HasOutbox) // Any decision takes them in. If this one fails, the next turn tries again.
+	}
 	if listed, _ := store.View(ctx, g.store, (*store.Tx).HasRetries); !listed || g.lacksAccount() != nil || g.sealer.awaitLatest(ctx) != nil {
 		return nil
 	}

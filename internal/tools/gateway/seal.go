@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +19,7 @@ import (
 
 // A restored folder would take all that it has forgotten for new. So the council keeps each folder's latest change, and replaces
 // it only for whoever names it. The gateway acts on a change only once the council has it, or a later one of the same folder.
+// A copy that is behind, whether it is restored or on another host, first makes the changes that it lacks.
 
 // An unsealed error says that the gateway cannot vouch for its folder. It is no refusal, since a forgotten try may have acted.
 type unsealed struct {
@@ -31,8 +31,8 @@ func (u *unsealed) Error() string { return string(u.reason) + ": " + u.advice }
 
 var errLocked = &unsealed{
 	reason: folderLocked,
-	advice: "The gateway's folder lacks the seal that the network has, as after a restore, so it only serves reads. " +
-		"Put back the latest folder, or have two persons run korvane gateway unlock.",
+	advice: "The gateway's folder cannot catch up with the seal that the network has, so it only serves reads. " +
+		"Put a later copy of the folder in its place, or have two persons run korvane gateway unlock.",
 }
 
 func isUnsealed(err error) bool {
@@ -40,31 +40,42 @@ func isUnsealed(err error) bool {
 	return ok
 }
 
-// A notary is the part of the firm's handle that keeps seals.
+// A notary is the part of the firm's handle that keeps seals and their records.
 type notary interface {
 	SealedFolder(context.Context, protocol.FolderID) (client.SealedFolder, error)
 	SealFolder(ctx context.Context, folder protocol.FolderID, replaces, latest protocol.FolderChange) (client.SealedFolder, error)
+	KeepRecords(context.Context, [][]byte) (contested bool, _ error)
+	Records(ctx context.Context, latest protocol.FolderChange, floor uint64) ([][]byte, error)
 }
 
-// A sealer has one seal under way at a time, which covers all the changes that were made before it began.
+// A sealer keeps a folder and the council's seal of it in step.
 type sealer struct {
 	store   *store.Store
 	notary  notary
 	timeout time.Duration
 	log     *slog.Logger
+	// prepare comes first in each transaction of decisions. Learn is shown the folder whenever that may have another copy's changes.
+	prepare, learn func(*store.Tx)
 
 	// sealed is the number of a change that the council has, or 0.
 	sealed atomic.Uint64
-	// reread has the next round begin with a read of the council's seal. Taken says that a seal has been, since the last check.
-	reread, taken atomic.Bool
-	// waiting is when the first round began that the council has yet to answer, or nil.
+	// taken says that a seal has been, since the last check. Away says that decisions are saved without waiting for theirs.
+	taken, away atomic.Bool
+	// waiting is when the first call began that the council has yet to answer, or nil.
 	waiting atomic.Pointer[time.Time]
-	rounds  singleflight.Group
+	// begun counts the flights.
+	begun   atomic.Uint64
+	flights singleflight.Group
+	// following is held while the folder catches up.
+	following sync.Mutex
+
 	life    context.Context
 	end     context.CancelFunc
+	running sync.WaitGroup
 
-	mu   sync.Mutex // is held for a round
-	last client.SealedFolder
+	mu       sync.Mutex // guards these, and the start of anything that is running
+	queue    []*proposal
+	deciding bool
 }
 
 func newSealer(s *store.Store, n notary, timeout time.Duration, log *slog.Logger) *sealer {
@@ -74,205 +85,217 @@ func newSealer(s *store.Store, n notary, timeout time.Duration, log *slog.Logger
 
 // stop returns once the sealer has left the store alone for good.
 func (s *sealer) stop() {
-	s.end()
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.end()
+	s.mu.Unlock()
+	s.running.Wait()
 	s.sealed.Store(0)
 }
 
-// await returns nil once the council has the change with a number, or a later one. Any error is an [unsealed].
+func notSealed(cause error) error {
+	if cause == nil || isUnsealed(cause) {
+		return cause
+	}
+	return &unsealed{reason: notYetSealed, advice: fmt.Sprintf("The network has yet to seal the gateway's folder. Send the same again. %+q", cause.Error())}
+}
+
+// afresh has some work done, beginning after the call. Callers share the work of one name, which outlasts them. Any error is an [unsealed].
+func (s *sealer) afresh(ctx context.Context, name string, work func() error) error {
+	for before := s.begun.Load(); ; {
+		flight := s.flights.DoChan(name, func() (any, error) {
+			number := s.begun.Add(1)
+			if !s.enter() {
+				return number, s.life.Err()
+			}
+			defer s.running.Done()
+			return number, work()
+		})
+		select {
+		case done := <-flight:
+			if done.Val.(uint64) > before {
+				return notSealed(done.Err)
+			}
+		case <-ctx.Done():
+			return notSealed(ctx.Err())
+		}
+	}
+}
+
+// enter counts the caller among what is running, unless the sealer has stopped.
+func (s *sealer) enter() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() != nil {
+		return false
+	}
+	s.running.Add(1)
+	return true
+}
+
+// await returns nil once the council has the change with a number that a task has seen, or a later one.
 func (s *sealer) await(ctx context.Context, number uint64) error {
-	for joined := true; s.sealed.Load() < number; joined = false {
-		// The round that was under way may have failed for a cause that has passed.
-		if err := s.join(ctx); err != nil && (!joined || ctx.Err() != nil) {
+	continues := func() error { // It fails if that change has been taken back, and another copy's may have its number.
+		_, err := store.View(context.WithoutCancel(ctx), s.store, (*store.Tx).IsSealing)
+		return notSealed(err)
+	}
+	for s.sealed.Load() < number {
+		if err := s.sealAll(ctx); err != nil {
+			return err
+		}
+		if err := continues(); err != nil {
 			return err
 		}
 	}
-	return nil
+	return continues()
 }
 
-// awaitLatest is await for all that has been read from the folder so far.
+// awaitLatest is await for all the decisions that have been read from the folder so far.
 func (s *sealer) awaitLatest(ctx context.Context) error {
-	latest, err := store.View(s.life, s.store, func(tx *store.Tx) uint64 {
+	ctx = store.AsOneTask(ctx)
+	needed, err := store.View(context.WithoutCancel(ctx), s.store, func(tx *store.Tx) uint64 {
 		if tx.Lock() != nil {
 			return 0
 		}
-		return tx.LatestChange().Number
+		return tx.NeededChange()
 	})
 	if err != nil {
 		return notSealed(err)
 	}
-	if latest == 0 {
+	if needed == 0 {
 		return errLocked
 	}
-	return s.await(ctx, latest)
+	return s.await(ctx, needed)
 }
 
-// check seals what commands have changed. It also finds out if another copy of the folder has acted, or if a recovery has lost the seal.
+// check seals what has been noted or set. It also finds out if another copy of the folder has acted, or if a recovery has lost the seal.
 func (s *sealer) check(ctx context.Context) error {
-	if !s.taken.Swap(false) {
-		s.reread.Store(true)
+	if s.taken.Swap(false) && !s.away.Load() {
+		return nil
 	}
-	return s.join(ctx)
+	return s.sealAll(ctx)
 }
 
-func notSealed(cause error) error {
-	return &unsealed{reason: notYetSealed, advice: fmt.Sprintf("The network has yet to seal the gateway's folder. Send the same again. %+q", cause.Error())}
-}
+// sealAll returns nil once the folder and the council both have all that either had before the call.
+func (s *sealer) sealAll(ctx context.Context) error { return s.afresh(ctx, "round", s.round) }
 
-// join waits for the round that is under way, or for a new one.
-func (s *sealer) join(ctx context.Context) (err error) {
-	select {
-	case done := <-s.rounds.DoChan("", func() (any, error) { return nil, s.round() }):
-		err = done.Err
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	if err == nil || isUnsealed(err) {
+// refresh returns nil once the folder has all that was sealed before the call.
+func (s *sealer) refresh(ctx context.Context) error {
+	return s.afresh(ctx, "read", func() error {
+		_, err := s.read()
 		return err
-	}
-	return notSealed(err)
+	})
 }
 
-// round seals the folder's latest change, unless the council has it.
-func (s *sealer) round() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.life.Err(); err != nil {
-		return err
-	}
+// ask makes one call to the council.
+func ask[T any](ctx context.Context, s *sealer, call func(context.Context) (T, error)) (T, error) {
 	s.waiting.CompareAndSwap(nil, new(time.Now()))
-	ctx, cancel := context.WithTimeout(s.life, s.timeout)
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	read := func() (client.SealedFolder, error) {
-		return store.View(ctx, s.store, func(tx *store.Tx) client.SealedFolder {
-			return client.SealedFolder{Folder: tx.FolderID(), Latest: tx.LatestChange()}
-		})
+	answer, err := inTime(ctx, func() (T, error) { return call(ctx) })
+	if err == nil {
+		s.waiting.Store(nil)
 	}
-	wanted, err := read()
+	return answer, err
+}
+
+// read returns the council's seal, once the folder may replace that.
+func (s *sealer) read() (client.SealedFolder, error) {
+	id, err := store.View(s.life, s.store, (*store.Tx).FolderID)
+	if err != nil {
+		return client.SealedFolder{}, err
+	}
+	found, err := ask(s.life, s, func(ctx context.Context) (client.SealedFolder, error) { return s.notary.SealedFolder(ctx, id) })
+	if err != nil {
+		return found, err
+	}
+	return found, s.heed(found)
+}
+
+// A parcel is what one seal covers.
+type parcel struct {
+	folder  protocol.FolderID
+	latest  protocol.FolderChange
+	records [][]byte
+}
+
+func nextParcel(tx *store.Tx) parcel {
+	records, latest := tx.Unsealed()
+	return parcel{folder: tx.FolderID(), latest: latest, records: records}
+}
+
+func (p parcel) is(found client.SealedFolder) bool {
+	return found == client.SealedFolder{Folder: p.folder, Latest: p.latest}
+}
+
+// deliver gives the authorities a parcel's records. That comes before its seal, so that no seal is ever taken whose records are missing.
+func (s *sealer) deliver(ctx context.Context, p parcel) (contested bool, _ error) {
+	if p.records == nil {
+		return false, nil
+	}
+	return ask(ctx, s, func(ctx context.Context) (bool, error) { return s.notary.KeepRecords(ctx, p.records) })
+}
+
+func (s *sealer) seal(ctx context.Context, p parcel, replaces protocol.FolderChange) (client.SealedFolder, error) {
+	return ask(ctx, s, func(ctx context.Context) (client.SealedFolder, error) {
+		return s.notary.SealFolder(ctx, p.folder, replaces, p.latest)
+	})
+}
+
+// round seals the changes that the folder has saved, unless the council has them.
+func (s *sealer) round() error {
+	found, err := s.read()
 	if err != nil {
 		return err
 	}
-	ask := func(call func() (client.SealedFolder, error)) error {
-		found, err := inTime(ctx, call)
-		if err != nil {
+	wanted, err := store.View(s.life, s.store, (*store.Tx).LatestChange)
+	for began := time.Now(); err == nil && s.sealed.Load() < wanted.Number; {
+		if time.Since(began) > s.timeout {
+			return context.DeadlineExceeded
+		}
+		var p parcel
+		p, err = store.View(s.life, s.store, nextParcel)
+		if err != nil || p.is(found) {
+			break
+		}
+		if _, err := s.deliver(s.life, p); err != nil {
 			return err
 		}
-		return s.heed(ctx, found)
-	}
-	if s.reread.Swap(false) || s.last.Folder != wanted.Folder {
-		err = ask(func() (client.SealedFolder, error) { return s.notary.SealedFolder(ctx, wanted.Folder) })
-	}
-	for err == nil && s.sealed.Load() < wanted.Latest.Number {
-		replaces := s.last.Latest
-		next, unread := read()
-		if unread != nil {
-			return unread
+		found, err = s.seal(s.life, p, found.Latest)
+		if err == nil {
+			err = s.heed(found)
 		}
-		err = ask(func() (client.SealedFolder, error) {
-			return s.notary.SealFolder(ctx, next.Folder, replaces, next.Latest)
-		})
-		s.taken.Store(err == nil)
 	}
-	if err == nil || isUnsealed(err) {
-		s.waiting.Store(nil)
+	if err == nil {
+		s.away.Store(false)
 	}
 	return err
-}
-
-// A footing is how the folder stands to a seal that the council has had.
-type footing struct {
-	// own says that the seal is of this folder, and not of one whose place it would take.
-	own    bool
-	locked bool
-	// note, unless it is nil, is what the folder has yet to record of that.
-	note func()
-}
-
-// footingOn locks a folder that lacks a seal. The lock lasts even if a recovery loses that seal.
-func (s *sealer) footingOn(tx *store.Tx, found client.SealedFolder) footing {
-	f, old := footing{own: found.Folder == tx.FolderID()}, tx.Lock()
-	switch lock := (store.Lock{Sealed: found.Latest, Dropped: !f.own}); {
-	case old != nil:
-		f.locked = true
-		if old.Sealed != lock.Sealed {
-			f.note = func() { tx.SetLock(lock) }
-		}
-	case tx.HasChange(found.Latest):
-		if f.own && found.Latest.Number > 0 && !tx.WasSealed() {
-			f.note = tx.SetSealed
-		}
-	case !f.own && !tx.WasSealed():
-		f.note = func() { tx.Succeed(found.Latest) }
-	default:
-		f.locked = true
-		f.note = func() {
-			tx.SetLock(lock)
-			tx.Log(unasked.Name, "locked", "", describeLock(tx))
-			s.log.Error("the gateway only serves reads: see korvane gateway unlock --help", "why", describeLock(tx))
-		}
-	}
-	return f
-}
-
-// heed goes on from a seal that the council has had, unless the folder lacks that.
-func (s *sealer) heed(ctx context.Context, found client.SealedFolder) error {
-	f, err := store.View(ctx, s.store, func(tx *store.Tx) footing { return s.footingOn(tx, found) })
-	if err == nil && f.note != nil {
-		f, err = store.Update(ctx, s.store, func(tx *store.Tx) footing {
-			f := s.footingOn(tx, found)
-			if f.note != nil {
-				f.note()
-			}
-			return f
-		})
-	}
-	switch {
-	case err != nil || f.locked:
-		s.last = client.SealedFolder{}
-		s.sealed.Store(0)
-		return cmp.Or(err, error(errLocked))
-	case f.own:
-		s.sealed.Store(found.Latest.Number)
-	default:
-		s.sealed.Store(0)
-	}
-	s.last = found
-	return nil
-}
-
-// commit changes the folder, and returns once that is sealed. A locked folder is left as it is.
-func commit[T any](ctx context.Context, g *Gateway, write func(*store.Tx) T) (none T, _ error) {
-	written, number, err := store.Change(ctx, g.store, func(tx *store.Tx) *T {
-		if tx.Lock() != nil {
-			return nil
-		}
-		return new(write(tx))
-	})
-	switch {
-	case err != nil:
-		return none, err
-	case written == nil:
-		return none, errLocked
-	}
-	if err := g.sealer.await(ctx, number); err != nil {
-		return none, err
-	}
-	return *written, nil
 }
 
 // A read waits for a seal for at most the longer of these, and for the shorter once the council has been silent for so long.
 const leastPatience, mostPatience = 250 * time.Millisecond, 10 * time.Second
 
-// vouch comes after a read of the folder, and fails unless what was read is sealed.
-func (g *Gateway) vouch(ctx context.Context) error {
+func (g *Gateway) patiently(ctx context.Context, wait func(context.Context) error) error {
 	patience := min(g.timeout/4, mostPatience)
 	if since := g.sealer.waiting.Load(); since != nil {
 		patience = max(patience-time.Since(*since), leastPatience)
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return g.sealer.awaitLatest(ctx)
+	return wait(ctx)
+}
+
+// vouch comes after a read of the folder, and fails unless what was read is sealed.
+func (g *Gateway) vouch(ctx context.Context) error { return g.patiently(ctx, g.sealer.awaitLatest) }
+
+// catchUp comes before a caller's read of the folder. If it fails, the read may lack what gateways on other hosts have done.
+func (g *Gateway) catchUp(ctx context.Context) error { return g.patiently(ctx, g.sealer.refresh) }
+
+// viewLatest is for a read that decides what is signed, and must see all that any of the folder's gateways has done before it.
+func viewLatest[T any](ctx context.Context, g *Gateway, read func(*store.Tx) T) (none T, _ error) {
+	if err := g.sealer.refresh(ctx); err != nil {
+		return none, err
+	}
+	return store.View(ctx, g.store, read)
 }
 
 // doubt takes back a result that only the folder knows of, given why that cannot be vouched for.

@@ -35,7 +35,45 @@ type fakeCouncil struct {
 	taken   int
 	// asked, unless it is nil, is called before each seal is taken.
 	asked func()
+	// records has them by name, and gives out at most so many at once, unless that is 0.
+	records map[protocol.Hash][]byte
+	page    int
 }
+
+func (c *fakeCouncil) KeepRecords(_ context.Context, records [][]byte) (bool, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.away {
+		return false, client.ErrUnreachable
+	}
+	if c.records == nil {
+		c.records = map[protocol.Hash][]byte{}
+	}
+	for _, encoded := range records {
+		_, change, err := protocol.ParseGatewayRecord(encoded)
+		if err != nil {
+			return false, err
+		}
+		c.records[change.Name] = encoded
+	}
+	return false, nil
+}
+
+func (c *fakeCouncil) Records(_ context.Context, latest protocol.FolderChange, floor uint64) (page [][]byte, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.away {
+		return nil, client.ErrUnreachable
+	}
+	for c.records[latest.Name] != nil && latest.Number > floor && (c.page == 0 || len(page) < c.page) {
+		page = append(page, c.records[latest.Name])
+		record, _, _ := protocol.ParseGatewayRecord(c.records[latest.Name])
+		latest = record.Parent
+	}
+	return page, nil
+}
+
+func (c *fakeCouncil) lapse() { c.with(func() { c.records = nil }) }
 
 func (c *fakeCouncil) with(change func()) {
 	c.mu.Lock()
@@ -90,15 +128,27 @@ func (f *fixture) whileStopped(change func()) {
 	f.serve(f.client, s)
 }
 
-// backUp copies the folder, and returns what puts that copy back.
+// backUp copies the folder, and returns what puts that copy back once the records have lapsed by which it could catch up.
 func (f *fixture) backUp() (restore func()) {
 	backup := filepath.Join(f.TempDir(), "backup")
 	f.whileStopped(func() { f.copyFolder(backup, f.dir) })
-	return func() { f.whileStopped(func() { f.copyFolder(f.dir, backup) }) }
+	return func() {
+		f.whileStopped(func() {
+			f.copyFolder(f.dir, backup)
+			f.council.lapse()
+		})
+	}
 }
 
 func (f *fixture) copyFolder(to, from string) {
 	f.must(errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from)), os.Chmod(to, 0o700), os.Chmod(filepath.Join(to, "gateway.db"), 0o600)))
+}
+
+// exec changes the database behind the gateway's back.
+func (f *fixture) exec(sql string) {
+	folder, err := sqlite3.Open(filepath.Join(f.dir, "gateway.db"))
+	f.must(err)
+	f.must(errors.Join(folder.BusyTimeout(time.Minute), folder.Exec(sql), folder.Close()))
 }
 
 func (f *fixture) addPerson(name string, rights ...string) {
@@ -188,7 +238,7 @@ func TestAFolderThatHasGoneBackOnlyServesReads(t *testing.T) {
 		"a trade that was turned away": func(f *fixture) { f.give("bad", side(0, "1.00"), "refused") },
 		"a caller's removal": func(f *fixture) {
 			_, err := SetCaller(f.Context(), f.store, "test", Instruct, nil, nil)
-			f.must(errors.Join(err, f.sealer.check(f.Context())))
+			f.must(errors.Join(err, f.sealer.sealAll(f.Context())))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -228,9 +278,7 @@ func TestABackupFromBeforeTheUpgradeOnlyServesReads(t *testing.T) {
 	f.give("P", largePayment, "awaiting_approval")
 	old := filepath.Join(t.TempDir(), "old")
 	f.whileStopped(func() {
-		folder, err := sqlite3.Open(filepath.Join(f.dir, "gateway.db"))
-		f.must(err)
-		f.must(errors.Join(folder.Exec("DROP TABLE changes; DELETE FROM settings WHERE name IN ('folder', 'sealed'); PRAGMA user_version = 1"), folder.Close()))
+		f.exec("DROP TABLE changes; DROP TABLE unsealed; DELETE FROM settings WHERE name IN ('folder', 'journal_key'); PRAGMA user_version = 1")
 		f.copyFolder(old, f.dir)
 	})
 	f.give("P", largePayment, "awaiting_approval")
@@ -274,16 +322,24 @@ func TestCallsThatComeTogetherShareASeal(t *testing.T) {
 	const calls = 50
 	f := start(t)
 	f.give("P", largePayment, "awaiting_approval")
+	f.must(f.sealer.sealAll(t.Context()))
+	sealing := make(chan struct{})
+	first := sync.OnceFunc(func() { close(sealing) })
 	f.council.with(func() {
 		f.council.taken = 0
-		// The first seal is under way until all the calls are on the disk.
+		// The first seal is under way until all the other calls wait for the next.
 		f.council.asked = sync.OnceFunc(func() {
-			for last := uint64(0); last <= calls; time.Sleep(time.Millisecond) {
-				last, _ = store.View(t.Context(), f.store, (*store.Tx).LastNumber)
+			for waiting := 0; waiting < calls; time.Sleep(time.Millisecond) {
+				f.sealer.mu.Lock()
+				waiting = len(f.sealer.queue)
+				f.sealer.mu.Unlock()
+				first()
 			}
 		})
 	})
 	var running sync.WaitGroup
+	running.Go(func() { f.give("first", largePayment, "awaiting_approval") })
+	<-sealing
 	for i := range calls {
 		running.Go(func() { f.give(fmt.Sprint("P", i), largePayment, "awaiting_approval") })
 	}
@@ -337,7 +393,7 @@ func TestOnlyTwoPersonsUnlockAFolder(t *testing.T) {
 	}
 	// The lost copy is still running somewhere.
 	f.council.with(func() { f.council.folders[0].Latest.Number++ })
-	if f.sealer.check(t.Context()) == nil || f.agree("peter").Done {
+	if f.sealer.sealAll(t.Context()) == nil || f.agree("peter").Done {
 		t.Fatal("a consent has outlasted the seal that it was for")
 	}
 	f.give("Q", largePayment, "FOLDER_LOCKED")
@@ -359,6 +415,9 @@ func TestAnUnlockClosesWhatWasOpen(t *testing.T) {
 	restore := f.backUp()
 	f.give("go", `"release": {"reference": "kept"}`, "jammed")
 	restore()
+	f.council.setAway(true)
+	f.give("after the restore", smallPayment, "NOT_SEALED")
+	f.council.setAway(false)
 	f.give("after the restore", smallPayment, "FOLDER_LOCKED")
 	f.unlock()
 	f.key.asked.Store(0)

@@ -169,6 +169,9 @@ func (g *Gateway) referencesOf(o *client.Outcome) (own, other *string) {
 
 // nameOutcomes gives each that was not matched from sides the reference of the instruction that owns it, if any does.
 func (g *Gateway) nameOutcomes(ctx context.Context, outcomes []client.Outcome) error {
+	if slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.BuyerReference == "" && o.SellerReference == "" }) {
+		_ = g.catchUp(ctx) // A read may lag.
+	}
 	claimants, err := store.View(ctx, g.store, func(tx *store.Tx) map[protocol.Identity][]*order {
 		n, claimants := g.names(tx), map[protocol.Identity][]*order{}
 		for _, o := range outcomes {

@@ -167,7 +167,7 @@ func (g *Gateway) setProvisos(ctx context.Context, orders []*order, p protocol.P
 		if err != nil {
 			return err
 		}
-		steps, err := store.View(ctx, g.store, func(tx *store.Tx) (steps []provisoStep) {
+		steps, err := viewLatest(ctx, g, func(tx *store.Tx) (steps []provisoStep) {
 			n := g.names(tx)
 			for i, o := range orders {
 				steps = append(steps, next(n, o, statuses[i]))

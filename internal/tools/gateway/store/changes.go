@@ -1,48 +1,23 @@
 package store
 
 import (
-	"context"
-	"crypto/rand"
 	"crypto/sha256"
+	"math"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
-
-// Each commit on which the gateway may act is a change, with the next number and a random name. The network keeps the latest
-// that has been sealed. A folder that lacks that one has gone back in time, and is locked.
-
-// Change is [Update] for what must be sealed before anything is signed or answered on the strength of it. It also returns the change's number.
-func Change[T any](ctx context.Context, s *Store, write func(*Tx) T) (_ T, number uint64, _ error) {
-	type numbered struct {
-		value  T
-		number uint64
-	}
-	done, err := Update(ctx, s, func(tx *Tx) numbered {
-		value := write(tx)
-		return numbered{value: value, number: tx.numberChange()}
-	})
-	return done.value, done.number, err
-}
-
-// numberChange returns the number of the transaction's change, which all its callers share.
-func (tx *Tx) numberChange() uint64 {
-	if tx.change == 0 {
-		next := protocol.FolderChange{Number: tx.LatestChange().Number + 1}
-		rand.Read(next.Name[:])
-		tx.addChange(next)
-		tx.change = next.Number
-	}
-	return tx.change
-}
 
 func (tx *Tx) addChange(c protocol.FolderChange) {
 	tx.run("INSERT OR IGNORE INTO changes VALUES (?, ?)", c.Number, c.Name[:])
 }
 
 // LatestChange returns the folder's, which is zero if it has had none.
-func (tx *Tx) LatestChange() (c protocol.FolderChange) {
+func (tx *Tx) LatestChange() protocol.FolderChange { return tx.changeBelow(math.MaxInt64) }
+
+func (tx *Tx) changeBelow(number uint64) (c protocol.FolderChange) {
 	var name []byte
-	tx.get("SELECT number, name FROM changes ORDER BY number DESC LIMIT 1", nil, &c.Number, &name)
+	tx.get("SELECT number, name FROM changes WHERE number < ? ORDER BY number DESC LIMIT 1", []any{number}, &c.Number, &name)
 	copy(c.Name[:], name)
 	return c
 }
@@ -79,12 +54,12 @@ func (tx *Tx) IsSealing() bool {
 
 // BeginSealing gives the folder the format that no gateway without seals opens. One that has it open already can go on.
 func (tx *Tx) BeginSealing() {
+	tx.addJournalKey()
 	if tx.IsSealing() {
 		return
 	}
 	tx.setFolderID(tx.FolderID())
 	tx.run("REPLACE INTO settings VALUES ('inherited', ?)", tx.LastNumber())
-	tx.numberChange()
 	tx.setPragma("user_version", sealingFormat)
 }
 
@@ -94,7 +69,7 @@ func (tx *Tx) Inherited() (number uint64) {
 	return number
 }
 
-// A Lock says that the network has a seal which the folder lacks.
+// A Lock says that the network has a seal with which the folder cannot catch up.
 type Lock struct {
 	Sealed protocol.FolderChange
 	// Dropped says that this is another folder's, since this one has lost its place among the firm's.
@@ -119,23 +94,28 @@ func (tx *Tx) SetLock(l Lock) {
 	tx.run("REPLACE INTO lock VALUES (1, ?, ?, ?, ?)", l.Dropped, l.Sealed.Number, l.Sealed.Name[:], l.Consent)
 }
 
-// Succeed makes a change from elsewhere one of the folder's own, and makes a later one, so that the next seal can replace it.
+// Succeed lets the next seal replace a change from elsewhere, which the folder lacks.
 func (tx *Tx) Succeed(c protocol.FolderChange) {
-	tx.addChange(c)
-	tx.change = 0
-	tx.numberChange()
+	tx.run("REPLACE INTO own VALUES ('succeeds', ?)", c.Append(nil))
+	tx.writing.kind = decision // So there is a later change to seal.
 }
 
-// WasSealed reports whether [Tx.SetSealed] has been called.
-func (tx *Tx) WasSealed() bool { return tx.get("SELECT 1 FROM settings WHERE name = 'sealed'", nil) }
+func (tx *Tx) succeeded() (c protocol.FolderChange) {
+	var encoded []byte
+	if tx.get("SELECT value FROM own WHERE name = 'succeeds'", nil, &encoded) {
+		c = protocol.ReadFolderChange(wire.NewReader(encoded))
+	}
+	return c
+}
 
-// SetSealed notes that the network has had a seal of the folder.
-func (tx *Tx) SetSealed() { tx.run("REPLACE INTO settings VALUES ('sealed', 1)") }
+// MayReplace reports whether the folder's next seal may replace a change.
+func (tx *Tx) MayReplace(c protocol.FolderChange) bool { return tx.HasChange(c) || c == tx.succeeded() }
 
 // Unlock lets the next seal replace the lock's. It gives a result to every
 // entry that has no lasting one, and returns how many those are.
 func (tx *Tx) Unlock(l Lock, result []byte) (closed uint64) {
 	tx.run("DELETE FROM lock")
+	tx.run("DELETE FROM outbox")
 	tx.Succeed(l.Sealed)
 	for _, open := range []string{isOpen, isStopped, isFailed + " AND outcome = 'provisional'"} {
 		tx.run("UPDATE entries SET outcome = '"+Closed+"', result = ? WHERE "+open, result)

@@ -69,7 +69,7 @@ func (tx *Tx) numberOf(key string) uint64 {
 	tx.follow()
 	number := tx.added[key]
 	if number == 0 && tx.err == nil {
-		number, tx.err = tx.finder.find(key, tx.known)
+		number, tx.err = tx.finder.find(tx, key)
 	}
 	return number
 }

@@ -16,14 +16,19 @@ const Counterfoils = "counterfoils"
 
 const evidenceFile = "kept"
 
-// EvidenceLosses returns how often the counterfoils have been found missing, now included.
-func (s *Store) EvidenceLosses(ctx context.Context) (uint64, error) {
+// EvidenceLosses returns how often the counterfoils have been found missing.
+func (tx *Tx) EvidenceLosses() (losses uint64) {
+	tx.get("SELECT value + (SELECT count(*) FROM losses) FROM settings WHERE name = 'evidence_losses'", nil, &losses)
+	return losses
+}
+
+// CheckEvidence counts a loss if they are missing now.
+func (s *Store) CheckEvidence(ctx context.Context) error {
 	path := filepath.Join(s.finder.dir, Counterfoils, evidenceFile)
 	mark := func() error { return errors.Join(disk.MkdirAll(filepath.Dir(path)), disk.WriteFile(path, nil)) }
-	var losses uint64
 	var missing bool
 	fault, err := Update(ctx, s, func(tx *Tx) error {
-		if !tx.get("SELECT value FROM settings WHERE name = 'evidence_losses'", nil, &losses) {
+		if !tx.get("SELECT 1 FROM settings WHERE name = 'evidence_losses'", nil) {
 			err := mark()
 			if err == nil {
 				tx.run("INSERT INTO settings VALUES ('evidence_losses', 0)")
@@ -35,15 +40,14 @@ func (s *Store) EvidenceLosses(ctx context.Context) (uint64, error) {
 		if !missing {
 			return err
 		}
-		losses++
-		tx.run("UPDATE settings SET value = ? WHERE name = 'evidence_losses'", losses)
+		tx.run("INSERT INTO losses VALUES (randomblob(16))") // Each copy's losses count, in whatever order they are sealed.
 		return nil
 	})
 	if err := errors.Join(err, fault); err != nil {
-		return 0, err
+		return err
 	}
 	if missing { // The count is on the disk first, so that a crash cannot hide the loss.
 		err = mark()
 	}
-	return losses, err
+	return err
 }

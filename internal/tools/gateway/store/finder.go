@@ -36,6 +36,8 @@ type finder struct {
 	recent, flushing map[string]uint64
 	flushed          sync.WaitGroup
 	failure          error // of the last flush, once that has ended
+	// displacements is the folder's count of them, as of what it has followed.
+	displacements uint64
 }
 
 // stampOf begins with the version of the keys, so that an index with other keys is made anew.
@@ -92,13 +94,23 @@ func (f *finder) close() (err error) {
 func (f *finder) follow(tx *Tx) (known uint64, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.index == nil {
+	switch count := tx.displacements(); {
+	case tx.err != nil:
+		return 0, nil
+	case count < f.displacements:
+		return 0, ErrDisplaced
+	case count > f.displacements:
+		f.displacements = count
+		err = f.close()
+	}
+	if f.index == nil && err == nil {
 		err = f.open(tx)
 	}
 	var number uint64
 	var reference string
 	var body []byte
 	for more := true; more && err == nil; {
+		from := f.known
 		tx.each("SELECT number, reference, body FROM entries WHERE number > ? ORDER BY number LIMIT ?", []any{f.known, uint64(f.runSize)},
 			[]any{&number, &reference, &body}, func() {
 				f.known = number
@@ -112,8 +124,8 @@ func (f *finder) follow(tx *Tx) (known uint64, err error) {
 					f.recent[string(t)] = number
 				}
 			})
-		more = err == nil && len(f.recent) >= f.runSize
-		if more {
+		more = err == nil && len(f.recent) >= f.runSize && f.known > from
+		if more && f.known <= tx.lastingEntries() && tx.err == nil { // The index must have none that can be taken back.
 			err = f.flush(stampOf(tx, f.known))
 		}
 	}
@@ -144,20 +156,23 @@ func (f *finder) flush(stamp []byte) error {
 }
 
 // find returns 0 for a key that no entry has. After an error the finder begins again, which repairs any damage.
-func (f *finder) find(key string, known uint64) (uint64, error) {
-	number, err := f.lookUp(key, known)
-	if err != nil {
+func (f *finder) find(tx *Tx, key string) (uint64, error) {
+	number, err := f.lookUp(tx, key)
+	if err != nil && !errors.Is(err, ErrDisplaced) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		return 0, errors.Join(err, f.close())
 	}
-	return number, nil
+	return number, err
 }
 
-func (f *finder) lookUp(key string, known uint64) (uint64, error) {
+func (f *finder) lookUp(tx *Tx, key string) (uint64, error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if f.index == nil || f.known < known { // It has begun again since the transaction did.
+	if f.displacements != tx.displacements() {
+		return 0, ErrDisplaced
+	}
+	if f.index == nil || f.known < tx.known { // It has begun again since the transaction did.
 		return 0, index.ErrDamaged
 	}
 	return f.get(key)

@@ -1,7 +1,7 @@
 // Package store is a gateway's folder: its callers, its daily sums, every instruction by its reference, and the log.
 //
-// It is one SQLite database, which all the firm's gateways on a host share, so that together they behave as one.
-// journal/81-gateway.md says why.
+// It is one SQLite database, which all the firm's gateways on a host share, so that together they behave as one. Copies of it on other
+// hosts do so by its journal. journal/81-gateway.md and journal/136-the-gateways-journal.md say why.
 package store
 
 import (
@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -48,6 +49,11 @@ CREATE TABLE IF NOT EXISTS tries (subject BLOB, version INTEGER, entry INTEGER, 
 CREATE TABLE IF NOT EXISTS epochs (entry INTEGER PRIMARY KEY, epoch INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS refusals (body BLOB PRIMARY KEY, result BLOB NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS changes (number INTEGER, name BLOB, PRIMARY KEY (number, name)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS unsealed (number INTEGER PRIMARY KEY, decides INTEGER, entries INTEGER, records BLOB, writes BLOB);
+CREATE INDEX IF NOT EXISTS decided ON unsealed (number) WHERE decides;
+CREATE TABLE IF NOT EXISTS outbox (number INTEGER PRIMARY KEY, call BLOB, since INTEGER, reference TEXT, body BLOB, caller TEXT, at INTEGER, source TEXT, credential TEXT);
+CREATE TABLE IF NOT EXISTS own (name TEXT PRIMARY KEY, value NOT NULL);
+CREATE TABLE IF NOT EXISTS losses (id BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS lock (one INTEGER PRIMARY KEY, dropped INTEGER, number INTEGER, name BLOB, consent TEXT);
 CREATE TABLE IF NOT EXISTS retries (entry INTEGER PRIMARY KEY);
 CREATE INDEX IF NOT EXISTS failed ON entries (outcome, number) WHERE ` + isFailed + `;
@@ -74,6 +80,10 @@ type Store struct {
 type change struct {
 	apply func(*Tx)
 	done  chan error // nil if nobody waits
+	// alone says that it may fail, or take long, so that nobody who waits shares its transaction.
+	alone bool
+	// finish, unless it is nil, comes after the transaction's change has been cut.
+	finish func(*Tx)
 }
 
 // Create opens a folder, and makes it first if need be.
@@ -119,9 +129,12 @@ func Open(dir string) (_ *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.commit([]change{{apply: (*Tx).prepareSchema}}); err != nil {
+	s.lock()
+	s.writer.prepareSchema()
+	if err := s.unlock(); err != nil {
 		return nil, err
 	}
+	s.writer.conn.PreUpdateHook(s.writer.capture)
 	s.watchWAL()
 	_ = s.checkpoint() // A folder on a full disk can still be read.
 	for range readers {
@@ -170,6 +183,7 @@ func (tx *Tx) prepareSchema() {
 		rand.Read(id[:])
 		tx.err = tx.conn.Exec(schema)
 		tx.setFolderID(id)
+		tx.addJournalKey()
 		tx.setPragma("user_version", firstFormat)
 	case found != firstFormat && found != sealingFormat:
 		tx.err = disk.UnknownFormat("the gateway's folder")
@@ -212,7 +226,11 @@ func View[T any](ctx context.Context, s *Store, read func(*Tx) T) (value T, _ er
 	case tx := <-s.readers:
 		defer func() { s.readers <- tx }()
 		tx.run("BEGIN")
-		value = read(tx)
+		if tx.Continues(ctx) {
+			value = read(tx)
+		} else {
+			tx.err = ErrDisplaced
+		}
 		return value, tx.end()
 	case <-ctx.Done():
 		return value, ctx.Err()
@@ -221,27 +239,48 @@ func View[T any](ctx context.Context, s *Store, read func(*Tx) T) (value T, _ er
 
 // Update runs a function while nobody else writes, and returns once its changes are on the disk. After an error they
 // may yet be made, all or none. Calls that come together share one sync.
-func Update[T any](ctx context.Context, s *Store, write func(*Tx) T) (none T, _ error) {
-	var value T
+//
+// It is for what can be worked out again: the changes are lost if another copy of the folder has changed one of the same rows meanwhile.
+func Update[T any](ctx context.Context, s *Store, write func(*Tx) T) (T, error) {
+	return update(ctx, s, note, write)
+}
+
+// Set is [Update] for the firm's settings, which overwrite what another copy has done meanwhile.
+func Set[T any](ctx context.Context, s *Store, write func(*Tx) T) (T, error) {
+	return update(ctx, s, setting, write)
+}
+
+func update[T any](ctx context.Context, s *Store, kind writeKind, write func(*Tx) T) (none T, _ error) {
+	var value *T
 	// While another process blocks the writer, what has been given up must not pile up.
 	var wanted atomic.Pointer[func(*Tx) T]
 	wanted.Store(&write)
 	defer wanted.Store(nil)
-	c := change{done: make(chan error, 1), apply: func(tx *Tx) {
-		if write := wanted.Load(); write != nil {
-			value = (*write)(tx)
+	err := s.submit(ctx, change{done: make(chan error, 1), apply: func(tx *Tx) {
+		if write := wanted.Load(); write != nil && tx.Continues(ctx) {
+			tx.record(kind, func(tx *Tx) { value = new((*write)(tx)) })
 		}
-	}}
+	}})
+	switch {
+	case err != nil:
+		return none, err
+	case value == nil:
+		return none, ErrDisplaced
+	}
+	return *value, nil
+}
+
+func (s *Store) submit(ctx context.Context, c change) error {
 	select {
 	case s.changes <- c:
 	case <-ctx.Done():
-		return none, ctx.Err()
+		return ctx.Err()
 	}
 	select {
 	case err := <-c.done:
-		return value, err
+		return err
 	case <-ctx.Done():
-		return none, ctx.Err()
+		return ctx.Err()
 	}
 }
 
@@ -251,17 +290,22 @@ func (s *Store) Check(ctx context.Context) error {
 		return nil
 	}
 	_, err := Update(ctx, s, func(tx *Tx) bool {
-		tx.run("REPLACE INTO settings VALUES ('checked', ?)", time.Now())
+		tx.run("REPLACE INTO own VALUES ('checked', ?)", time.Now())
 		return true
 	})
 	s.failed.Store(err != nil)
 	return err
 }
 
-// Later makes a change soon, unless the process dies, the disk fails or ctx ends. It is for what can be worked out again.
+// Later makes a change soon, unless the process dies, the disk fails or ctx ends. It is for what can be worked out again, and the function may run twice.
 func (s *Store) Later(ctx context.Context, write func(*Tx)) {
+	apply := func(tx *Tx) {
+		if tx.Continues(ctx) {
+			tx.record(note, write)
+		}
+	}
 	select {
-	case s.changes <- change{apply: write}:
+	case s.changes <- change{apply: apply}:
 	case <-ctx.Done():
 	}
 }
@@ -287,15 +331,7 @@ func (s *Store) write() {
 		for range len(s.changes) {
 			batch = append(batch, <-s.changes)
 		}
-		err := s.commit(batch)
-		if err != nil {
-			s.failed.Store(true)
-		}
-		for _, c := range batch {
-			if c.done != nil {
-				c.done <- err
-			}
-		}
+		s.save(batch)
 		batch = nil
 		due = nil
 		if s.checkpointDue {
@@ -304,18 +340,76 @@ func (s *Store) write() {
 	}
 }
 
+// save gives each change that must be alone its own transaction, after the others.
+func (s *Store) save(batch []change) {
+	var shared []change
+	var awaited bool
+	for _, c := range batch {
+		if !c.alone {
+			shared = append(shared, c)
+			awaited = awaited || c.done != nil
+		}
+	}
+	flush := func() {
+		if shared != nil {
+			s.report(shared, s.commit(shared))
+		}
+		shared = nil
+	}
+	for _, c := range batch {
+		if !c.alone {
+			continue
+		}
+		if awaited || c.finish == nil { // Otherwise they ride with a proposal, which saves a sync.
+			flush()
+		}
+		err := s.commit(append(slices.Clip(shared), c))
+		if err == nil {
+			shared = nil
+		}
+		s.report([]change{c}, err)
+	}
+	flush()
+}
+
+func (s *Store) report(batch []change, err error) {
+	if err != nil && !errors.Is(err, ErrWithdrawn) && !errors.Is(err, ErrLocked) {
+		s.failed.Store(true)
+	}
+	for _, c := range batch {
+		if c.done != nil {
+			c.done <- err
+		}
+	}
+}
+
 func (s *Store) commit(batch []change) error {
+	s.lock()
+	tx := s.writer
+	tx.begin()
+	for _, c := range batch {
+		c.apply(tx)
+	}
+	tx.cut()
+	if finish := batch[len(batch)-1].finish; finish != nil {
+		finish(tx)
+	}
+	tx.keepDraft()
+	return s.unlock()
+}
+
+// lock begins the writer's transaction, and unlock ends it.
+func (s *Store) lock() {
 	s.lease.set(syscall.F_RDLCK)
-	defer s.lease.set(syscall.F_UNLCK)
 	s.lease.fenceWhile(func() {
 		// The turnstile only makes waiting fair, so a failure to lock it does no harm.
 		_ = syscall.Flock(int(s.turnstile.Fd()), syscall.LOCK_EX)
 		s.writer.run("BEGIN IMMEDIATE")
 		_ = syscall.Flock(int(s.turnstile.Fd()), syscall.LOCK_UN)
 	})
-	for _, c := range batch {
-		c.apply(s.writer)
-	}
-	s.writer.saveUsed()
+}
+
+func (s *Store) unlock() error {
+	defer s.lease.set(syscall.F_UNLCK)
 	return s.writer.end()
 }

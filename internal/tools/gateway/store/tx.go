@@ -17,6 +17,7 @@ type Tx struct {
 	conn       *sqlite3.Conn
 	statements map[string]*sqlite3.Stmt
 	finder     *finder
+	shapes     map[string]*shape
 	transaction
 }
 
@@ -29,8 +30,17 @@ type transaction struct {
 	// The calls that share a commit read and write these once.
 	dailySums *Sums
 	used      map[string]Sums
-	// change is its number, once it has one.
-	change uint64
+	displaced *uint64
+
+	// These say where the folder stood before its writes.
+	follows       string
+	entriesBefore uint64
+	// writing takes the rows that change, unless it is nil. Their cells are cut from a common buffer.
+	writes     []*write
+	writing    *write
+	cells      []byte
+	uncaptured error
+	draft      *draft
 }
 
 func connect(path string, f *finder) (*Tx, error) {
@@ -55,7 +65,7 @@ func connect(path string, f *finder) (*Tx, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return &Tx{conn: conn, finder: f, statements: map[string]*sqlite3.Stmt{}}, nil
+	return &Tx{conn: conn, finder: f, statements: map[string]*sqlite3.Stmt{}, shapes: map[string]*shape{}}, nil
 }
 
 func (tx *Tx) close() (err error) {
@@ -63,6 +73,12 @@ func (tx *Tx) close() (err error) {
 		err = errors.Join(err, statement.Close())
 	}
 	return errors.Join(err, tx.conn.Close())
+}
+
+// begin comes before a transaction's writes.
+func (tx *Tx) begin() {
+	tx.follows = tx.lastLine()
+	tx.entriesBefore = tx.LastNumber()
 }
 
 // end commits, or rolls back after an error, and leaves the connection ready for another transaction.
@@ -128,6 +144,8 @@ func bind(s *sqlite3.Stmt, i int, arg any) error {
 		return s.BindBool(i, arg)
 	case time.Time:
 		return s.BindInt64(i, arg.UnixMilli())
+	case cell:
+		return arg.bind(s, i)
 	case []byte:
 		if arg == nil {
 			return s.BindNull(i)
@@ -147,6 +165,8 @@ func scan(s *sqlite3.Stmt, i int, into any) {
 		*into = s.ColumnBool(i)
 	case *time.Time:
 		*into = time.UnixMilli(s.ColumnInt64(i))
+	case *cell:
+		*into = appendCell(nil, column{statement: s, index: i})
 	case *[]byte:
 		*into = s.ColumnBlob(i, nil)
 	default:

@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/tools/gateway/store"
+	"korvane.example/korvane/protocol"
+)
+
+// Decisions that come together share a transaction, which stays open while the council seals it. So nobody reads a decision that another
+// host then displaces: that is rolled back, and taken again on what the other has done. Only while the council is out of reach are
+// decisions saved first, so that they keep their order, and holds can be sent when it returns.
+
+// mostHold is the longest that a transaction stays open for the council.
+const mostHold = 2 * time.Second
+
+func (s *sealer) hold() time.Duration { return min(s.timeout/4, mostHold) }
+
+// A proposal is one caller's decision.
+type proposal struct {
+	// decide is nil once the caller has gone.
+	decide atomic.Pointer[func(*store.Tx)]
+	done   chan decided
+}
+
+type decided struct {
+	change protocol.FolderChange
+	sealed bool
+	err    error
+}
+
+// commit changes the folder, and returns once that is sealed. The function may run several times, and only the last counts. A locked folder is left as it is.
+func commit[T any](ctx context.Context, g *Gateway, write func(*store.Tx) T) (none T, _ error) {
+	ctx = store.AsOneTask(ctx)
+	var written *T
+	p := &proposal{done: make(chan decided, 1)}
+	p.decide.Store(new(func(tx *store.Tx) {
+		written = nil
+		if tx.Continues(ctx) {
+			written = new(write(tx))
+		}
+	}))
+	defer p.decide.Store(nil)
+	g.sealer.enqueue(p)
+	var d decided
+	select {
+	case d = <-p.done:
+	case <-ctx.Done():
+		return none, notSealed(ctx.Err())
+	}
+	switch {
+	case errors.Is(d.err, store.ErrLocked):
+		return none, errLocked
+	case d.err != nil:
+		return none, d.err
+	case written == nil:
+		return none, notSealed(store.ErrDisplaced)
+	case d.sealed:
+		return *written, nil
+	}
+	if err := g.sealer.await(ctx, d.change.Number); err != nil {
+		return none, err
+	}
+	return *written, nil
+}
+
+func (s *sealer) enqueue(p *proposal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.life.Err(); err != nil {
+		p.done <- decided{err: notSealed(err)}
+		return
+	}
+	s.queue = append(s.queue, p)
+	if !s.deciding {
+		s.deciding = true
+		s.running.Go(s.decideAll)
+	}
+}
+
+// gather adds the queue to a batch, and leaves out those who have gone. If that leaves nobody, the next proposal starts anew.
+func (s *sealer) gather(batch []*proposal) []*proposal {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	batch = slices.DeleteFunc(append(batch, s.queue...), func(p *proposal) bool { return p.decide.Load() == nil })
+	s.queue = nil
+	s.deciding = len(batch) > 0
+	return batch
+}
+
+func (s *sealer) decideAll() {
+	if s.sealed.Load() == 0 && !s.away.Load() {
+		s.prepareBy(s.refresh) // The folder may be far behind.
+	}
+	for batch := s.gather(nil); len(batch) > 0; batch = s.gather(batch) {
+		decisions := []func(*store.Tx){s.prepare}
+		for _, p := range batch {
+			decisions = append(decisions, func(tx *store.Tx) {
+				if decide := p.decide.Load(); decide != nil {
+					(*decide)(tx)
+				}
+			})
+		}
+		var a attempt
+		began := time.Now()
+		change, err := s.store.Propose(decisions, func(tx *store.Tx) bool {
+			a = s.attempt(tx)
+			return a.rival == nil
+		})
+		if errors.Is(err, store.ErrWithdrawn) {
+			s.prepareBy(func(ctx context.Context) error {
+				return s.afresh(ctx, "rival", func() error { return s.heed(*a.rival) })
+			})
+			continue
+		}
+		if a.sealed && err == nil {
+			s.sealed.Store(change.Number)
+			s.taken.Store(true)
+		}
+		for _, p := range batch {
+			p.done <- decided{change: change, sealed: a.sealed, err: err}
+		}
+		batch = nil
+		if a.sealed && a.contested {
+			// Whoever has just lost must first catch up, and would never be first if this one went straight on.
+			_ = idle.For(s.life, min(time.Since(began), s.hold())) // It fails only at the end.
+		}
+	}
+}
+
+// prepareBy waits a little for the folder to catch up. If it has not by then, decisions are saved without their seals.
+func (s *sealer) prepareBy(catchUp func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(s.life, s.hold())
+	defer cancel()
+	if catchUp(ctx) != nil {
+		s.away.Store(true)
+	}
+}
+
+// An attempt is what came of sealing a transaction that is still open.
+type attempt struct {
+	sealed, contested bool
+	// rival is the council's seal, if the folder may not replace that.
+	rival *client.SealedFolder
+}
+
+func (s *sealer) attempt(tx *store.Tx) (a attempt) {
+	if s.away.Load() {
+		return a
+	}
+	p := nextParcel(tx)
+	if p.latest != tx.LatestChange() { // Too much comes before it.
+		s.away.Store(true)
+		return a
+	}
+	ctx, cancel := context.WithTimeout(s.life, s.hold())
+	defer cancel()
+	var err error
+	a.contested, err = s.deliver(ctx, p)
+	for found := (client.SealedFolder{Latest: tx.SealedChange()}); err == nil; {
+		found, err = s.seal(ctx, p, found.Latest)
+		switch {
+		case err != nil:
+		case p.is(found):
+			tx.SetSealed(p.latest)
+			a.sealed = true
+			return a
+		case !tx.MayReplace(found.Latest):
+			a.rival = &found
+			return a
+		}
+	}
+	s.away.Store(true)
+	return a
+}
