@@ -19,8 +19,8 @@ func backupCommand() *cobra.Command {
 
 For a node or a worker it has the folder data, and archive if archive_dir is set. The check opens
 the copy as a start would, and reads its log and everything that its checkpoints name. It has no key.
-For a gateway, the new folder is one on which a gateway can start. That is locked if the original
-has acted since.
+For a gateway, the new folder is one on which a gateway can start. It catches up with the original
+from the network, for up to 7 days, and may run beside it on another host.
 
 Never restore a whole group from backups: it would have forgotten what it signed.`,
 		Example: `  korvane backup --config /etc/korvane/authority-3/node.toml /backups/monday

@@ -102,8 +102,8 @@ func gatewayCommand() *cobra.Command {
 		Long: `Gateway holds the firm's key, verifies all that the nodes say, and serves JSON, gRPC,
 ISO 20022 and a page for operations staff on one port, until interrupted.
 
-Add its callers first. Off loopback it needs a TLS certificate. Several gateways on one
-host may share a folder, and then act as one. docs/members/GATEWAY.md has the rest.`,
+Add its callers first. Off loopback it needs a TLS certificate. Gateways that run on one
+folder, or on copies of it, act as one. docs/members/GATEWAY.md has the rest.`,
 		Example: `  korvane gateway caller desk --may read,instruct && korvane gateway --member M0001
   korvane gateway --member NORTHERN --key member.key --listen :8443 --tls-cert cert.pem --tls-key key.pem`,
 		Args: cobra.NoArgs,
@@ -155,7 +155,7 @@ func gatewayCallerCommand() *cobra.Command {
 		Long: `Caller gives a program a new token, and prints it this once. With --person it asks for a
 password instead, with which to log in to the page. A caller may read, instruct or
 approve, and never approves an instruction of its own. So give nobody two names.
-A change holds at once, also at gateways that are running. With no name it lists them.`,
+A change holds at once on this host, and within seconds on others. With no name it lists them.`,
 		Example: `  korvane gateway caller desk --may read,instruct > desk.token
   korvane gateway caller olive --may read,instruct,approve --person
   korvane gateway caller desk --remove`,
@@ -275,8 +275,8 @@ func gatewayUnlockCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "unlock [PERSON]",
 		Short: "Let a gateway act again after its folder was restored",
-		Long: `A gateway whose folder lacks the network's seal only serves reads. If the latest folder
-is lost, compare the firm's books with the network, and then have two persons who may
+		Long: `A gateway whose folder cannot catch up with the network only serves reads. If no later copy
+is left, compare the firm's books with the network, and then have two persons who may
 approve each run this command and give their password. With no name it says why the
 folder is locked.
 

@@ -542,3 +542,8 @@ A further model, which had written none of them, read the last changes:
 | `TestMemoryGoesByTheBookAndNotByWhatWaits` weighs with the world stopped | A collector that runs beside the program counts what is allocated meanwhile as live. Its limit is the same. |
 | The command's scripts that start a network are long tests | On two cores they ran one at a time, and took the package past ten minutes. |
 | `test/long` no longer repeats the quick tests of its packages | CI ran each of those twice, and a third time with the race detector. |
+| The gateway's tests of a locked folder first make the authorities' records lapse | A restored folder now catches up. Their assertions are the same, and new tests play the same stories with the records there. |
+| `TestAGatewayKeepsToTheFirmsIntent` has two gateways on their own folders, and goes on from restored ones | It showed that a restored folder was locked, and then went on from the latest. Its seed, stories and judge are the same, and it now restores twice. |
+| `ACopyThatActsLocksTheOther` is `ACopyActsBesideTheOther`, and the independent check wants `saved` after a restore | Promise Q3 has changed. The check's books still show whether anything is paid twice. |
+| `TestAnUnlockClosesWhatWasOpen` gives its last open instruction while the council is away | A folder now hears from the council before it records anything, and a locked one records nothing. |
+| `TestCallsThatComeTogetherShareASeal` waits for the calls to queue, and not to be on the disk | A transaction now stays open for its seal. The limit of two seals is the same. |

@@ -68,6 +68,8 @@ func everyCall(ctx context.Context, l *line, g protocol.Group, authToken *pb.Pas
 		_, errs["GetMandates"] = l.GetMandates(ctx, &pb.GetMandatesRequest{Pass: authToken})
 		_, errs["SubmitSeal"] = l.SubmitSeal(ctx, &pb.SubmitSealRequest{Pass: authToken})
 		_, errs["GetSeal"] = l.GetSeal(ctx, &pb.GetSealRequest{Pass: authToken})
+		_, errs["KeepRecords"] = l.KeepRecords(ctx, &pb.KeepRecordsRequest{Pass: authToken})
+		_, errs["GetRecords"] = l.GetRecords(ctx, &pb.GetRecordsRequest{Pass: authToken})
 		_, errs["GetOverruns"] = l.GetOverruns(ctx, &pb.GetOverrunsRequest{Pass: authToken})
 		_, errs["GetFunding"] = l.GetFunding(ctx, &pb.GetFundingRequest{Pass: authToken})
 		_, errs["GetCycle"] = l.GetCycle(ctx, &pb.GetCycleRequest{Pass: authToken, Cycle: 1})

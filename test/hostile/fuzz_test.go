@@ -177,6 +177,8 @@ func FuzzEndpoints(f *testing.F) {
 		{rpc.LedgerServiceGetOrdersProcedure, cashier, &pb.GetOrdersRequest{Ids: []string{"o"}}},
 		{rpc.SealServiceSubmitSealProcedure, authority, &pb.SubmitSealRequest{Folder: make([]byte, 16), Latest: api.FromFolderChange(protocol.FolderChange{Number: 1})}},
 		{rpc.SealServiceGetSealProcedure, authority, &pb.GetSealRequest{Folder: make([]byte, 16)}},
+		{rpc.SealServiceKeepRecordsProcedure, authority, &pb.KeepRecordsRequest{Records: [][]byte{protocol.GatewayRecord{Number: 1, Contents: []byte{1}}.Append(nil)}}},
+		{rpc.SealServiceGetRecordsProcedure, authority, &pb.GetRecordsRequest{Latest: api.FromFolderChange(protocol.FolderChange{Number: 1})}},
 	}
 	var lines [protocol.Nodes][]*line
 	for i, d := range dialects[:4] {

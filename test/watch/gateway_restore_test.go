@@ -183,7 +183,7 @@ func TestRestoredFolders(t *testing.T) {
 }
 
 // These parts of TestRestoredFolders end in the same way if the folder catches up, and answers the replay.
-func TestAReplayAfterARestoreIsARepeat(t *testing.T) {
+func TestAFolderThatCatchesUpTakesAReplayForARepeat(t *testing.T) {
 	t.Parallel()
 	c := create(t, localnet.Options{})
 	c.start(0)

@@ -3,12 +3,19 @@
 package watch
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
 )
 
 // The back office gives up on a hold and a revocation while the council is away, and the gateway is restarted meanwhile.
@@ -46,4 +53,67 @@ func TestAGatewaySendsHoldsAndRevocationsFromAnOutageByItself(t *testing.T) {
 		s := g.statusOf("S")
 		return s.OnHoldBy == "buyer" && !s.Urgent && !call[gw.ListMandatesResponse](g, "{}").Mandates[0].Live
 	})
+}
+
+// A second host is made from a backup, as the guide says. The first is then frozen while it is busy, and loses its disk.
+func TestGatewaysOnTwoHostsActAsOne(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 1000_00)
+	m := plainMarket(c)
+	m.admin(ada, "sums", "--cash", "50.00", "--face", "unlimited")
+	first := m.gatewayWith(ada, hung)
+	for _, folder := range []string{ada + "-second", ada + "-backup"} {
+		m.tool(harness.Korvane(t), "backup", "--gateway", ada, folder)
+	}
+	m.desk = "-second"
+	second := m.gatewayWith(ada, hung)
+	m.desk = ""
+
+	// pay repeats as a back office does.
+	pay := func(g gateway, i int) (outcome string) {
+		await(t, "an answer", func() bool {
+			answer, _ := try[gw.InstructResponse](g, instruction(fmt.Sprint("P", i), "transfer", payment(bob, "1.00")))
+			outcome = append(answer.GetResults(), nil)[0].GetOutcome()
+			return outcome != "" && outcome != "unknown"
+		})
+		return outcome
+	}
+	const payments = 80
+	var outcomes [2][payments]string
+	var running sync.WaitGroup
+	for host, g := range []gateway{first, second} {
+		for desk := range 8 {
+			running.Go(func() {
+				for i := desk; i < payments; i += 8 {
+					i := []int{i, payments - 1 - i}[host]
+					outcomes[host][i] = pay(g, i)
+				}
+			})
+		}
+	}
+	running.Wait()
+	waiting := slices.Index(outcomes[0][:], "awaiting_approval")
+	if paid := 1000_00 - first.cash(); outcomes[0] != outcomes[1] || paid != 50_00 || waiting < 0 {
+		t.Fatalf("%d cents are paid, and the hosts say %q", paid, outcomes)
+	}
+
+	running.Go(func() { _, _ = try[gw.InstructResponse](first, instruction("last", "transfer", payment(bob, "1.00"))) }) // It may get no answer.
+	check(t, first.process.Process.Signal(syscall.SIGSTOP))
+	second.approve(fmt.Sprint("P", waiting), "saved")
+	outcomes[0][waiting] = "saved"
+	first.kill()
+	running.Wait()
+	check(t, os.RemoveAll(filepath.Join(c.dir, ada)))
+	m.tool("mv", ada+"-backup", ada)
+	c.each(c.Kill, localnet.All()[:2]...)
+	first = m.gatewayWith(ada, hung)
+	for i := range payments {
+		running.Go(func() { outcomes[1][i] = pay(first, i) })
+	}
+	running.Wait()
+	if paid := 1000_00 - first.cash(); outcomes[0] != outcomes[1] || paid != 51_00 {
+		t.Errorf("after the restore %d cents are paid, and the answers before and after are %q", paid, outcomes)
+	}
 }
