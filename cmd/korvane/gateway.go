@@ -93,6 +93,7 @@ func gatewayCommand() *cobra.Command {
 		certificate certificateFlags
 		listen      string
 		tolerance   string
+		archiveDays uint16
 		accountKeys string
 	)
 	c := caller{options: []client.Option{client.ProofsOnDemand()}}
@@ -112,6 +113,7 @@ folder, or on copies of it, act as one. docs/members/GATEWAY.md has the rest.`,
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7090", "`host:port` to serve on")
 	cmd.Flags().StringVar(&tolerance, "iso-tolerance", "0", "how much more a buyer's sese.023 may pay if it names no tolerance: an `amount` such as 2.00, or t2s")
 	cmd.Flags().StringVar(&accountKeys, "account-keys", "", "`folder` with the key of each client account, as NAME.key (default that of --key)")
+	cmd.Flags().Uint16Var(&archiveDays, "archive-days", gateway.DefaultArchiveDays, "move finished instructions and the log to the folder's archive after so many `days`")
 	certificate.define(cmd)
 	awaitFounding(cmd, &c.genesis)
 	cmd.AddCommand(gatewayCallerCommand(), gatewaySumsCommand(), gatewayPartyCommand(), gatewayLogCommand(), gatewayUnlockCommand())
@@ -136,6 +138,7 @@ folder, or on copies of it, act as one. docs/members/GATEWAY.md has the rest.`,
 			g.SetAccountKeys(func(account string) (edsig.Signer, error) {
 				return config.ReadKey(filepath.Join(cmp.Or(accountKeys, filepath.Dir(c.key)), url.PathEscape(account)+".key"))
 			})
+			g.SetArchiveDays(archiveDays)
 			return g.Serve(ctx, listen, pair, func(url string) {
 				if err := tell(cmd.OutOrStdout(), c.json, map[string]string{"url": url}, "The gateway is at "+url+"\n"); err != nil {
 					log.Warn("the address could not be printed", "url", url, "error", err)

@@ -18,6 +18,9 @@ func (m market) sese023(reference string, changes ...string) string {
 
 // Each client checks the certificate and its name against the firm's authority.
 func stockClients(m market) {
+	for _, tool := range []string{"curl", "grpcurl", "node", "java"} {
+		need(m.t, tool) // A later skip would leave a side unmatched for the next part.
+	}
 	examples, _ := filepath.Abs("../../examples/gateway")
 	m.admin(ada, "party", ada, "ADAADEF0", "70010000")
 	m.admin(ada, "party", bob, "BOBBFRP0", "TEST00000000000BOB00")

@@ -68,7 +68,7 @@ func TestGatewaysOnTwoHostsActAsOne(t *testing.T) {
 		m.tool(harness.Korvane(t), "backup", "--gateway", ada, folder)
 	}
 	m.desk = "-second"
-	second := m.gatewayWith(ada, hung)
+	second := m.gatewayWith(ada, hung, "--archive-days", "0")
 	m.desk = ""
 
 	// pay repeats as a back office does.

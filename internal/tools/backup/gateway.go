@@ -17,7 +17,7 @@ func Gateway(ctx context.Context, dir, to string) error {
 		return err
 	}
 	return disk.WriteFolder(to, func(staging string) error {
-		if err := store.CopyDatabase(dir, staging); err != nil {
+		if err := store.CopyDatabase(ctx, dir, staging); err != nil {
 			return err
 		}
 		// These come second, so that they cover every result in the database.

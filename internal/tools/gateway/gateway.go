@@ -67,7 +67,8 @@ type common struct {
 	// evidenceLosses counts the times that the folder's counterfoils have been given up.
 	evidenceLosses atomic.Uint32
 	// inherited is the number of the last entry that an earlier release has taken.
-	inherited uint64
+	inherited    uint64
+	archiveAfter time.Duration
 
 	callers  callers
 	underWay *semaphore.Weighted
@@ -120,6 +121,7 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 		callers: callers{store: s}, underWay: semaphore.NewWeighted(maxUnderWay),
 		sealer: newSealer(s, firm, timeout, log), attended: attended{calls: map[string]int{}},
 	}
+	g.SetArchiveDays(DefaultArchiveDays)
 	g.sealer.prepare = g.takeDisplaced
 	g.sealer.learn = g.learnOfLosses
 	g.inherited, err = store.View(ctx, s, func(tx *store.Tx) uint64 {
@@ -170,6 +172,7 @@ func (g *Gateway) watch(ctx context.Context) {
 		}
 	})
 	probing.Go(func() { g.RunCredit(ctx) })
+	probing.Go(func() { g.archive(ctx) })
 	g.watchAccounts(ctx)
 }
 

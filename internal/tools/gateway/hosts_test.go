@@ -50,7 +50,7 @@ func (l *line) SealFolder(ctx context.Context, id protocol.FolderID, replaces, l
 // otherHost runs a gateway on a backup of the folder, which is taken while that is in use.
 func (f *fixture) otherHost() *fixture {
 	other := &fixture{T: f.T, key: new(jammedKey), council: f.council, dir: filepath.Join(f.TempDir(), "gateway"), tokens: maps.Clone(f.tokens)}
-	f.must(errors.Join(os.Mkdir(other.dir, 0o700), store.CopyDatabase(f.dir, other.dir)))
+	f.must(errors.Join(os.Mkdir(other.dir, 0o700), store.CopyDatabase(f.Context(), f.dir, other.dir)))
 	s, err := store.Open(other.dir)
 	f.must(err)
 	other.serve(f.client, s)

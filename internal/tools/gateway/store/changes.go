@@ -23,8 +23,19 @@ func (tx *Tx) changeBelow(number uint64) (c protocol.FolderChange) {
 }
 
 // HasChange reports whether a change is one of the folder's, or is zero.
-func (tx *Tx) HasChange(c protocol.FolderChange) bool {
-	return c == protocol.FolderChange{} || tx.get("SELECT 1 FROM changes WHERE number = ? AND name = ?", []any{c.Number, c.Name[:]})
+func (tx *Tx) HasChange(c protocol.FolderChange) (has bool) {
+	look := func(tx *Tx) {
+		has = tx.get("SELECT 1 FROM changes WHERE number = ? AND name = ?", []any{c.Number, c.Name[:]})
+	}
+	switch {
+	case c == protocol.FolderChange{}:
+		return true
+	case c.Number <= tx.archived().changes:
+		tx.inArchive(look)
+	default:
+		look(tx)
+	}
+	return has
 }
 
 // FolderID returns the name under which the folder is sealed. That of a folder from before seals comes from the first line of its

@@ -26,7 +26,7 @@ func TestACopyOfAFolderInUseHasAllThatWasCommitted(t *testing.T) {
 		must(err)
 	}
 	set("before")
-	must(CopyDatabase(dir, to))
+	must(CopyDatabase(t.Context(), dir, to))
 	set("after")
 	must(CheckDatabase(to))
 	whole, err := os.ReadFile(filepath.Join(to, fileName))

@@ -59,9 +59,12 @@ const selectEntries = "SELECT number, reference, body, caller, at, basis, local,
 
 func (tx *Tx) entries(query string, args ...any) (all []Entry) {
 	var e Entry
-	columns := []any{&e.Number, &e.Reference, &e.Body, &e.Caller, &e.At, &e.Basis, &e.Local, &e.Markable, &e.Hold, &e.Decider, &e.Outcome, &e.Result, &e.Point}
-	tx.each(query, args, columns, func() { all = append(all, e) })
+	tx.each(query, args, e.columns(), func() { all = append(all, e) })
 	return all
+}
+
+func (e *Entry) columns() []any {
+	return []any{&e.Number, &e.Reference, &e.Body, &e.Caller, &e.At, &e.Basis, &e.Local, &e.Markable, &e.Hold, &e.Decider, &e.Outcome, &e.Result, &e.Point}
 }
 
 // numberOf returns the number of the entry with a key, or 0.
@@ -96,8 +99,8 @@ func (tx *Tx) Numbered(number uint64) *Entry {
 	if number == 0 {
 		return nil
 	}
-	if found := tx.entries(selectEntries+"WHERE number = ?", number); found != nil {
-		return &found[0]
+	if e := new(Entry); tx.entryRow(selectEntries+"WHERE number = ?", number, e.columns()...) {
+		return e
 	}
 	return nil
 }
@@ -155,18 +158,21 @@ func (tx *Tx) Add(e *Entry) {
 
 // Save saves the changes to an entry that this transaction has read.
 func (tx *Tx) Save(e *Entry) {
+	tx.recall(e.Number)
 	tx.run("UPDATE entries SET basis = ?, local = ?, hold = ?, decider = ?, outcome = ?, result = ?, point = ? WHERE number = ?",
 		e.Basis, e.Local, e.Hold, e.Decider, e.Outcome, e.Result, e.Point, e.Number)
 }
 
 // RaiseBasis gives an entry a basis, unless it has a higher one. In the database, [NoBasis] is below all.
 func (tx *Tx) RaiseBasis(e *Entry, basis uint64) {
+	tx.recall(e.Number)
 	tx.get("UPDATE entries SET basis = max(basis, ?) WHERE number = ? RETURNING basis", []any{basis, e.Number}, &e.Basis)
 }
 
 // Conclude saves the network's answer in place of [Unknown] or one other outcome, and reports whether it did.
 // So a slow try cannot overwrite a lasting answer.
 func (tx *Tx) Conclude(e *Entry, replaces string) bool {
+	tx.recall(e.Number)
 	tx.run("UPDATE entries SET outcome = ?, result = ?, point = ? WHERE number = ? AND outcome IN ('"+Unknown+"', ?)", e.Outcome, e.Result, e.Point, e.Number, replaces)
 	return tx.conn.Changes() > 0
 }
@@ -211,6 +217,14 @@ const bytesPerPage = 1 << 20
 
 // Events returns the next lines of the log.
 func (tx *Tx) Events(after, most uint64) (all []Event) {
+	if after < tx.archived().lines {
+		tx.inArchive(func(old *Tx) { all = old.events(after, most) })
+		return all
+	}
+	return tx.events(after, most)
+}
+
+func (tx *Tx) events(after, most uint64) (all []Event) {
 	var e Event
 	var size, total, fit uint64
 	tx.each("SELECT octet_length(detail) + coalesce((SELECT octet_length(body) FROM entries WHERE number = entry), 0) FROM log WHERE number > ? ORDER BY number LIMIT ?",

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ const referenceKey, beforeKey, stampKey = "r", "b", "s"
 
 const keysPerRun = 1 << 16
 
+const indexPrefix, upgradedMark = "index-", "archives"
+
 // A finder gives the numbers of entries by their keys. An index in the database would write a page for every random reference, in every commit.
 //
 // It only follows what the database has committed, so it can be lost at any time. Each process has its own.
@@ -28,9 +31,9 @@ type finder struct {
 	dir     string
 	runSize int
 
-	mu    sync.RWMutex
-	lock  io.Closer
-	index *index.Index // nil until it is first needed
+	mu         sync.RWMutex
+	lock, mark io.Closer
+	index      *index.Index // nil until it is first needed
 	// known is the last entry that it has followed. The keys that are not in the index are recent, or else on their way there.
 	known            uint64
 	recent, flushing map[string]uint64
@@ -42,7 +45,7 @@ type finder struct {
 
 // stampOf begins with the version of the keys, so that an index with other keys is made anew.
 func stampOf(tx *Tx, number uint64) (stamp []byte) {
-	tx.get("SELECT '2 ' || at || ' ' || reference FROM entries WHERE number = ?", []any{number}, &stamp)
+	tx.entryRow("SELECT '2 ' || at || ' ' || reference FROM entries WHERE number = ?", number, &stamp)
 	return stamp
 }
 
@@ -50,7 +53,7 @@ func stampOf(tx *Tx, number uint64) (stamp []byte) {
 func (f *finder) open(tx *Tx) (err error) {
 	var dir string
 	for slot := 0; f.lock == nil; slot++ {
-		dir = filepath.Join(f.dir, fmt.Sprint("index-", slot))
+		dir = filepath.Join(f.dir, fmt.Sprint(indexPrefix, slot))
 		if err := disk.MkdirAll(dir); err != nil {
 			return err
 		}
@@ -60,13 +63,22 @@ func (f *finder) open(tx *Tx) (err error) {
 			return err
 		}
 	}
+	mark := filepath.Join(dir, upgradedMark)
+	if err := disk.MkdirAll(mark); err != nil {
+		return err
+	}
+	f.mark, _ = disk.Lock(mark) // Without it, the archive only begins later.
 	// A merge that fails leaves the runs as they were, or else makes lookups fail.
 	f.index, err = index.Open(filepath.Join(dir, "runs"), func(error) {})
 	if err != nil {
 		return err
 	}
 	stamp, _, err := f.index.Get([]byte(stampKey))
-	if err != nil || !bytes.Equal(stamp, stampOf(tx, uint64(f.index.Count()))) {
+	wanted := stampOf(tx, uint64(f.index.Count()))
+	if tx.err != nil {
+		return tx.err
+	}
+	if err != nil || !bytes.Equal(stamp, wanted) {
 		err = f.index.Reset()
 	}
 	f.known = uint64(f.index.Count())
@@ -80,9 +92,12 @@ func (f *finder) close() (err error) {
 	if f.index != nil {
 		err = f.index.Close()
 	}
-	if f.lock != nil {
-		err = errors.Join(err, f.lock.Close())
+	for _, lock := range []io.Closer{f.mark, f.lock} {
+		if lock != nil {
+			err = errors.Join(err, lock.Close())
+		}
 	}
+	f.mark = nil
 	f.index = nil
 	f.lock = nil
 	f.flushing = nil
@@ -106,33 +121,51 @@ func (f *finder) follow(tx *Tx) (known uint64, err error) {
 	if f.index == nil && err == nil {
 		err = f.open(tx)
 	}
-	var number uint64
-	var reference string
-	var body []byte
 	for more := true; more && err == nil; {
-		from := f.known
-		tx.each("SELECT number, reference, body FROM entries WHERE number > ? ORDER BY number LIMIT ?", []any{f.known, uint64(f.runSize)},
-			[]any{&number, &reference, &body}, func() {
-				f.known = number
-				f.recent[referenceKey+reference] = number
-				for _, t := range topicsOf(body) {
-					last, unread := f.get(string(t))
-					err = cmp.Or(err, unread)
-					if last != 0 {
-						f.recent[t.before(number)] = last
-					}
-					f.recent[string(t)] = number
-				}
-			})
-		more = err == nil && len(f.recent) >= f.runSize && f.known > from
-		if more && f.known <= tx.lastingEntries() && tx.err == nil { // The index must have none that can be taken back.
-			err = f.flush(stampOf(tx, f.known))
+		from, archived := f.known, tx.archived().entries
+		if from < archived {
+			tx.inArchive(func(old *Tx) { err = f.read(old, archived) })
+		} else {
+			err = f.read(tx, math.MaxInt64)
+		}
+		if from == f.known && from < archived {
+			err = cmp.Or(err, tx.err, errors.New("the archive lacks entries"))
+		}
+		full := err == nil && len(f.recent) >= f.runSize && f.known > from
+		more = full || from < archived
+		if full && f.known <= tx.lastingEntries() { // The index must have none that can be taken back.
+			stamp := stampOf(tx, f.known)
+			err = tx.err
+			if err == nil {
+				err = f.flush(stamp)
+			}
 		}
 	}
 	if err != nil {
 		return 0, errors.Join(err, f.close())
 	}
 	return f.known, nil
+}
+
+// read follows the next entries, up to a number.
+func (f *finder) read(tx *Tx, upTo uint64) (err error) {
+	var number uint64
+	var reference string
+	var body []byte
+	tx.each("SELECT number, reference, body FROM entries WHERE number > ? AND number <= ? ORDER BY number LIMIT ?", []any{f.known, upTo, uint64(f.runSize)},
+		[]any{&number, &reference, &body}, func() {
+			f.known = number
+			f.recent[referenceKey+reference] = number
+			for _, t := range topicsOf(body) {
+				last, unread := f.get(string(t))
+				err = cmp.Or(err, unread)
+				if last != 0 {
+					f.recent[t.before(number)] = last
+				}
+				f.recent[string(t)] = number
+			}
+		})
+	return err
 }
 
 // flush starts the recent keys on their way to the index, once the last lot has arrived.

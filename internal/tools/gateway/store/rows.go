@@ -208,13 +208,21 @@ func (tx *Tx) brief(r rowChange) rowChange {
 	return rowChange{table: r.table, before: []cell{nil}, after: cells}
 }
 
+// blank returns the cells of a row, and the columns by which a query fills them.
+func (s *shape) blank() (cells []cell, columns []any) {
+	cells = make([]cell, len(s.inKey))
+	for i := range cells {
+		columns = append(columns, &cells[i])
+	}
+	return cells, columns
+}
+
 // present returns the row that has a change's key, or nil.
 func (tx *Tx) present(s *shape, r rowChange) []cell {
-	cells := make([]cell, len(s.inKey))
-	columns := make([]any, len(cells))
-	for i := range cells {
-		columns[i] = &cells[i]
+	if r.table == "entries" {
+		tx.recall(numberIn(r.cells()[0]))
 	}
+	cells, columns := s.blank()
 	if !tx.get(s.get, s.keyOf(r.cells()), columns...) {
 		return nil
 	}

@@ -32,15 +32,21 @@ const (
 	lingering = 50 * time.Millisecond
 )
 
+// The archive has these tables too.
+const (
+	logColumns   = "number INTEGER PRIMARY KEY, at INTEGER, caller TEXT, action TEXT, reference TEXT, detail TEXT, entry INTEGER"
+	entryColumns = `number INTEGER PRIMARY KEY, reference TEXT NOT NULL, body BLOB, caller TEXT, at INTEGER, trade BLOB,
+	basis INTEGER, local INTEGER, markable INTEGER, hold INTEGER, decider TEXT, outcome TEXT, result BLOB, point TEXT`
+	changeColumns = "number INTEGER, name BLOB, PRIMARY KEY (number, name)"
+)
+
 const schema = `
 CREATE TABLE settings (name TEXT PRIMARY KEY, value NOT NULL);
 CREATE TABLE callers (name TEXT PRIMARY KEY COLLATE NOCASE, rights TEXT NOT NULL, token BLOB, password BLOB);
 CREATE TABLE parties (code TEXT PRIMARY KEY, member TEXT NOT NULL);
 CREATE TABLE days (day TEXT PRIMARY KEY, cash INTEGER NOT NULL, face INTEGER NOT NULL);
-CREATE TABLE log (number INTEGER PRIMARY KEY, at INTEGER, caller TEXT, action TEXT, reference TEXT, detail TEXT, entry INTEGER);
-CREATE TABLE entries (
-	number INTEGER PRIMARY KEY, reference TEXT NOT NULL, body BLOB, caller TEXT, at INTEGER, trade BLOB,
-	basis INTEGER, local INTEGER, markable INTEGER, hold INTEGER, decider TEXT, outcome TEXT, result BLOB, point TEXT);
+CREATE TABLE log (` + logColumns + `);
+CREATE TABLE entries (` + entryColumns + `);
 CREATE INDEX open ON entries (number) WHERE ` + isOpen + `;`
 
 // additions are made in any folder that lacks them. They need no new format, so a gateway that is yet to be upgraded can go on beside this one.
@@ -48,7 +54,7 @@ const additions = creditTables + `
 CREATE TABLE IF NOT EXISTS tries (subject BLOB, version INTEGER, entry INTEGER, row BLOB, last INTEGER, PRIMARY KEY (subject, version, entry, row)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS epochs (entry INTEGER PRIMARY KEY, epoch INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS refusals (body BLOB PRIMARY KEY, result BLOB NOT NULL) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS changes (number INTEGER, name BLOB, PRIMARY KEY (number, name)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS changes (` + changeColumns + `) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS unsealed (number INTEGER PRIMARY KEY, decides INTEGER, entries INTEGER, records BLOB, writes BLOB);
 CREATE INDEX IF NOT EXISTS decided ON unsealed (number) WHERE decides;
 CREATE TABLE IF NOT EXISTS outbox (number INTEGER PRIMARY KEY, call BLOB, since INTEGER, reference TEXT, body BLOB, caller TEXT, at INTEGER, source TEXT, credential TEXT);
@@ -62,8 +68,10 @@ CREATE INDEX IF NOT EXISTS stopped ON entries (number) WHERE ` + isStopped + `;`
 
 // A Store is safe for concurrent use, also beside other processes.
 type Store struct {
-	writer *Tx
-	finder *finder
+	writer      *Tx
+	finder      *finder
+	archive     *archive
+	keptChanges uint64
 	// turnstile is locked while waiting to write. A busy process must so let another have its turn.
 	turnstile *os.File
 	lease     lease
@@ -108,6 +116,8 @@ func Open(dir string) (_ *Store, err error) {
 	}
 	s := &Store{readers: make(chan *Tx, readers), changes: make(chan change, queueSize), closing: make(chan struct{}), closed: make(chan struct{})}
 	s.finder = &finder{dir: dir, runSize: keysPerRun}
+	s.archive = &archive{dir: filepath.Join(dir, Archive)}
+	s.keptChanges = keptChanges
 	path := filepath.Join(dir, fileName)
 	defer func() {
 		if err != nil {
@@ -125,7 +135,7 @@ func Open(dir string) (_ *Store, err error) {
 	if err := checkWAL(dir); err != nil {
 		return nil, err
 	}
-	s.writer, err = connect(path, s.finder)
+	s.writer, err = s.connect(path)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +148,7 @@ func Open(dir string) (_ *Store, err error) {
 	s.watchWAL()
 	_ = s.checkpoint() // A folder on a full disk can still be read.
 	for range readers {
-		reader, err := connect(path, s.finder)
+		reader, err := s.connect(path)
 		if err != nil {
 			return nil, err
 		}
@@ -205,6 +215,9 @@ func (s *Store) release() (err error) {
 	s.finder.mu.Lock()
 	err = s.finder.close()
 	s.finder.mu.Unlock()
+	s.archive.mu.Lock()
+	err = errors.Join(err, s.archive.close())
+	s.archive.mu.Unlock()
 	for len(s.readers) > 0 {
 		err = errors.Join(err, (<-s.readers).close())
 	}

@@ -17,6 +17,7 @@ type Tx struct {
 	conn       *sqlite3.Conn
 	statements map[string]*sqlite3.Stmt
 	finder     *finder
+	archive    *archive
 	shapes     map[string]*shape
 	transaction
 }
@@ -30,6 +31,7 @@ type transaction struct {
 	// The calls that share a commit read and write these once.
 	dailySums *Sums
 	used      map[string]Sums
+	reach     *reach
 	displaced *uint64
 
 	// These say where the folder stood before its writes.
@@ -43,7 +45,27 @@ type transaction struct {
 	draft      *draft
 }
 
-func connect(path string, f *finder) (*Tx, error) {
+func (s *Store) connect(path string) (*Tx, error) {
+	tx, err := connect(path)
+	if err == nil {
+		tx.finder = s.finder
+		tx.archive = s.archive
+	}
+	return tx, err
+}
+
+func connect(path string) (*Tx, error) {
+	return connectBy(path, func(conn *sqlite3.Conn) error {
+		return errors.Join(conn.Exec("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -32768"), keepWAL(conn))
+	})
+}
+
+// connectArchive keeps the archive in one file, which needs no shared memory.
+func connectArchive(path string) (*Tx, error) {
+	return connectBy(path, func(conn *sqlite3.Conn) error { return conn.Exec("PRAGMA synchronous = EXTRA") })
+}
+
+func connectBy(path string, setUp func(*sqlite3.Conn) error) (*Tx, error) {
 	conn, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READWRITE)
 	if err != nil {
 		return nil, err
@@ -57,15 +79,12 @@ func connect(path string, f *finder) (*Tx, error) {
 		return time.Since(since) < lockWait
 	})
 	if err == nil {
-		err = conn.Exec("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -32768")
-	}
-	if err == nil {
-		err = keepWAL(conn)
+		err = setUp(conn)
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return &Tx{conn: conn, finder: f, statements: map[string]*sqlite3.Stmt{}, shapes: map[string]*shape{}}, nil
+	return &Tx{conn: conn, statements: map[string]*sqlite3.Stmt{}, shapes: map[string]*shape{}}, nil
 }
 
 func (tx *Tx) close() (err error) {
