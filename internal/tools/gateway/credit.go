@@ -75,6 +75,7 @@ func (d creditDesk) instruct(ctx context.Context, instructions []*gw.Instruction
 
 // GetCredit implements the API.
 func (g *Gateway) GetCredit(ctx context.Context, _ *gw.GetCreditRequest) (*gw.GetCreditResponse, error) {
+	_ = g.catchUp(ctx) // A read may lag.
 	return store.View(ctx, g.store, func(tx *store.Tx) *gw.GetCreditResponse { return DescribeCredit(tx, g.client.Network()) })
 }
 

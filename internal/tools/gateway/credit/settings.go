@@ -26,7 +26,7 @@ var errNoBonds = errors.New("NOT_ELIGIBLE: a limit needs the lender's list of bo
 // Set makes all of a change or none of it, and logs who did. Loans that are open run on, and count against any new limit.
 func Set(ctx context.Context, s *store.Store, by string, r store.Role, c Change, currency protocol.Currency) error {
 	now := time.Now()
-	fault, _, err := store.Change(ctx, s, func(tx *store.Tx) error {
+	fault, err := store.Set(ctx, s, func(tx *store.Tx) error {
 		terms := tx.CreditTerms(r)
 		var words []string
 		for _, l := range c.Lines {

@@ -1,0 +1,1 @@
+# 136 The gateway's journal
