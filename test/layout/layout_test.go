@@ -20,7 +20,7 @@ const module = "korvane.example/korvane/"
 var pure = strings.Fields(`
 	internal/base/wire internal/base/parallel internal/base/sorted internal/base/wide internal/base/narrow internal/base/lanes protocol/hashes protocol/edsig protocol internal/core/machine internal/replica/quorum internal/server/placement
 	internal/core/ledger internal/core/netting/search internal/core/netting/unwind internal/core/netting internal/core/governance internal/core/intake internal/core/lots
-	internal/core/council/outcome internal/core/council/link internal/core/council/reservation internal/core/council/sealbook internal/core/council/exposure internal/core/council/allowance internal/core/council/queues internal/core/council`)
+	internal/core/council/outcome internal/core/council/link internal/core/council/drafts internal/core/council/reservation internal/core/council/sealbook internal/core/council/exposure internal/core/council/allowance internal/core/council/queues internal/core/council`)
 
 // harmless lists packages that know nothing of the world outside the process.
 var harmless = strings.Fields(`

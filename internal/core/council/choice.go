@@ -35,7 +35,7 @@ func (c *Council) choose(chooser Chooser, book netting.Book, request netting.Req
 // One that sweeps may choose several times, and its choices then follow each other.
 func (c *Council) Choice() []byte {
 	if c.chosen == nil {
-		return c.drafts.record
+		return c.draftRecord
 	}
 	appendChoice := AppendChoice
 	if c.rules.RecordsBriefChoices() && c.rules.Exclusion != protocol.ExcludeMember {

@@ -18,6 +18,7 @@
 package council
 
 import (
+	"korvane.example/korvane/internal/core/council/drafts"
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/council/reservation"
 	"korvane.example/korvane/internal/core/council/sealbook"
@@ -73,7 +74,9 @@ type state struct {
 	concluding *conclusion
 	// chosen is what the present block has chosen, if that is to be recorded. It is not part of a snapshot.
 	chosen []netting.Fit
-	drafts drafts
+	// draftRecord is likewise the draft that it has staged.
+	draftRecord []byte
+	drafts      drafts.State
 	// height is that of the last block, or zero after a Restore.
 	height uint64
 
@@ -114,7 +117,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 		panic("the council was given a block before the result of its job")
 	}
 	c.chosen = nil
-	c.drafts.record = nil
+	c.draftRecord = nil
 	requests := c.Reservations().Rows()
 	gateways := c.gateways.Begin()
 	for _, e := range entries {
@@ -134,9 +137,9 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			c.balanceCheck(e)
 		case protocol.Draft:
 			c.concludeNow()
-			c.takeDraftVote(e)
+			c.drafts.TakeVote(c.draftSetting(), e)
 		case protocol.Mend:
-			c.takeMendVote(e)
+			c.drafts.TakeMendVote(c.draftSetting(), e)
 		case protocol.Away:
 			c.concludeNow()
 			c.takeAway(e)
@@ -162,13 +165,14 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 		}
 	}
 	c.mandates.queues.EndBlock(height, c.governance)
-	c.advanceDrafts(height)
+	c.height = height
+	c.drafts.EndBlock(c.draftSetting(), height)
 	if c.settling.certified() {
 		c.concluding = &conclusion{height: height, instructions: c.issue()}
 		return nil
 	}
 	c.advance()
-	if c.proposing || c.drafts.staging {
+	if c.proposing || c.drafts.Staging {
 		return nil
 	}
 	return c.finishBlock()

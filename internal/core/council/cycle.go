@@ -7,6 +7,7 @@ import (
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
+	"korvane.example/korvane/internal/core/council/drafts"
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/machine"
@@ -122,7 +123,7 @@ func (c *Council) propose(chooser Chooser) {
 	c.heedNews()
 	s, d := c.settling, c.due()
 	c.fit(chooser)
-	c.drafts = drafts{}
+	c.drafts = drafts.State{}
 	s.carry = c.carrying()
 	s.netting.charge(c.rules, s.round, d.book, s.fit, &s.sweep)
 	var cover []protocol.Leg
@@ -195,8 +196,8 @@ func (c *Council) fit(chooser Chooser) {
 	request.WithoutSearch = c.withoutSearch
 	s.thrifty = s.thrifty || request.Bounded && book.Costly(s.netting.Steps, len(s.attempts))
 	request.Thrifty = s.thrifty
-	request.FromDraft = len(c.drafts.marks) > 0 && !trial
-	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == len(c.drafts.marks), "a first attempt begins from the draft of the last mark")
+	request.FromDraft = c.drafts.Len() > 0 && !trial
+	assert(!request.FromDraft || chooser != nil || c.due().drafting.passed == c.drafts.Len(), "a first attempt begins from the draft of the last mark")
 	s.fit = choose(book, request)
 	if request.Rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = c.due().shortMembers(left)

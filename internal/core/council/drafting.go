@@ -4,12 +4,13 @@ import (
 	"math"
 	"sync/atomic"
 
+	"korvane.example/korvane/internal/core/council/drafts"
 	"korvane.example/korvane/internal/core/netting"
 )
 
 // drafting is a tally's part in the drafts. The tally stops at each mark until its caller has had the draft fitted.
 type drafting struct {
-	marks Marks
+	marks drafts.Marks
 	rules *cycleRules
 	// passed is how many marks have their drafts, and draft is the last of those.
 	passed int
@@ -22,24 +23,16 @@ type drafting struct {
 }
 
 // horizon returns the last height whose obligations may be tallied for now.
-func (d *drafting) horizon() uint64 {
-	if d.passed < d.marks.Len() {
-		return d.marks.list[d.passed].height
-	}
-	if d.marks.open {
-		return d.marks.height
-	}
-	return math.MaxUint64
-}
+func (d *drafting) horizon() uint64 { return d.marks.Horizon(d.passed) }
 
 // Heed tells the tally of the council's marks. While its cycle may get more, it takes nothing from a later block than the council has seen.
 // It must first be told before any chunk, and while a draft is being fitted it listens only for the end of that.
-func (t *Tally) Heed(marks Marks) {
+func (t *Tally) Heed(marks drafts.Marks) {
 	d := &t.drafting
 	if !d.busy {
 		d.marks = marks
 		t.goOn()
-	} else if marks.abandons && d.passed+1 == marks.Len() {
+	} else if marks.Abandons() && d.passed+1 == marks.Len() {
 		d.stop.Store(true)
 		d.marks = marks
 	}
@@ -47,7 +40,7 @@ func (t *Tally) Heed(marks Marks) {
 
 // goOn takes back a draft that the cut has abandoned, which this host may have finished, and tallies what it can.
 func (t *Tally) goOn() {
-	if d := &t.drafting; d.marks.abandons && d.passed == d.marks.Len() {
+	if d := &t.drafting; d.marks.Abandons() && d.passed == d.marks.Len() {
 		t.rows.AbandonDraft()
 	}
 	t.drain()
@@ -57,10 +50,10 @@ func (t *Tally) goOn() {
 func (t *Tally) Unfitted() int { return t.given() - t.drafting.fitted }
 
 // Awaits returns the height of the first of some marks up to which the tally is not known to have all that a shard saved, or zero.
-func (t *Tally) Awaits(shard int, marks Marks) (height uint64) {
-	for _, m := range marks.list {
-		if t.Lacks(shard, m.height) {
-			return m.height
+func (t *Tally) Awaits(shard int, marks drafts.Marks) (height uint64) {
+	for i := range marks.Len() {
+		if m := marks.At(i); t.Lacks(shard, m.Height) {
+			return m.Height
 		}
 	}
 	return 0
@@ -131,13 +124,13 @@ func (t *Tally) DraftDue() func() Draft {
 	d.busy = true
 	fresh := t.rows.Len() - d.fitted
 	d.fitted = t.rows.Len()
-	m, members := d.marks.list[d.passed], len(d.rules.Members)
-	struck, request := union(held, t.untried(t.venues.over)), requestUnder(d.rules, m.funds)
+	m, members := d.marks.At(d.passed), len(d.rules.Members)
+	struck, request := union(held, t.untried(t.venues.over)), requestUnder(d.rules, m.Funds)
 	d.stop = new(atomic.Bool)
-	d.stop.Store(d.marks.abandons && d.passed+1 == d.marks.Len())
+	d.stop.Store(d.marks.Abandons() && d.passed+1 == d.marks.Len())
 	request.Stop = d.stop
 	return func() Draft {
-		if m.mend {
+		if m.Mend {
 			t.rows.Mend(struck, request, members)
 			return Draft{Mend: true, Mended: fresh}
 		}

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"korvane.example/korvane/internal/core/council/drafts"
 	"korvane.example/korvane/internal/core/council/link"
 	"korvane.example/korvane/internal/core/council/reservation"
 	"korvane.example/korvane/internal/core/intake"
@@ -161,10 +162,10 @@ func (c *fullCouncil) settle(timing protocol.Timing, count int, held link.Funds,
 		}
 	}
 	if weighed {
-		c.drafts.marks = []mark{{height: 10 * cycle, funds: held}, {height: 10*cycle + 1, funds: held}}
+		c.drafts = drafts.Of(drafts.Mark{Height: 10 * cycle, Funds: held}, drafts.Mark{Height: 10*cycle + 1, Funds: held})
 	}
 	tally := c.NewTally()
-	tally.Heed(Marks{list: c.drafts.marks})
+	tally.Heed(c.drafts.Marks(drafts.Setting{}, 0))
 	c.step("tally", weighed, func() {
 		for _, chunk := range chunks {
 			tally.Add(0, chunk)

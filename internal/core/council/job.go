@@ -33,14 +33,14 @@ func (c *Council) Job() *Job {
 }
 
 func (c *Council) needsWork() bool {
-	return c.proposing || c.drafts.staging || c.concluding != nil || c.settling.undecided() != nil && c.settling.due == nil
+	return c.proposing || c.drafts.Staging || c.concluding != nil || c.settling.undecided() != nil && c.settling.due == nil
 }
 
 // NeedsTally reports whether [Job.Run] must be given the tally of the oldest cycle without a commit.
 func (j *Job) NeedsTally() bool { return !j.NeedsDraft() && j.copy.settling.due == nil }
 
 // NeedsDraft reports whether the job is done by [Job.Stage], in place of Run.
-func (j *Job) NeedsDraft() bool { return j.copy.drafts.staging }
+func (j *Job) NeedsDraft() bool { return j.copy.drafts.Staging }
 
 // Stage takes the draft of the council's last mark.
 func (j *Job) Stage(draft Draft) { j.copy.stageDraft(draft) }
@@ -103,11 +103,11 @@ func (c *Council) Resume(j *Job) (instructions []machine.Bulletin) {
 	if c.concluding != nil {
 		return c.conclude()
 	}
-	if !c.proposing && !c.drafts.staging {
+	if !c.proposing && !c.drafts.Staging {
 		return nil
 	}
 	c.proposing = false
-	c.drafts.staging = false
+	c.drafts.Staging = false
 	return c.finishBlock()
 }
 

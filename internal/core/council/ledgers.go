@@ -77,8 +77,7 @@ func (c *Council) BalanceChecked() uint64 { return c.balanceChecked }
 
 // Answered reports whether the council has a ledger's receipts up to an instruction, and lacks none of their pages.
 func (c *Council) Answered(ledger protocol.Group, instruction uint64) bool {
-	s := &c.ledgers.Streams[ledger]
-	return s.Received >= instruction && !s.Incomplete()
+	return c.ledgers.Streams[ledger].Answered(instruction)
 }
 
 // Reported returns the last cycle whose commit both ledgers have reported.

@@ -38,8 +38,6 @@ func (n *latestConfig) TimesOutages() bool            { return n.network().Times
 func (n *latestConfig) SparesShrinkingBacklogs() bool { return n.network().SparesShrinkingBacklogs() }
 func (n *latestConfig) KeepsReprieves() bool          { return n.network().Reprieves() }
 func (n *latestConfig) KeepsPace() bool               { return n.network().SparesLateCycles() }
-func (n *latestConfig) KeepsDrafts() bool             { return n.network().DraftsBooks() }
-func (n *latestConfig) KeepsMends() bool              { return n.network().NetsPromptly() }
 func (n *latestConfig) KeepsThrift() bool             { return n.network().BoundsNetting() }
 func (n *latestConfig) KeepsLots() bool               { return n.network().TakesTurns() }
 func (n *latestConfig) KeepsStagedLegs() bool         { return n.network().StagesLegs() }

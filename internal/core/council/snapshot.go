@@ -42,7 +42,7 @@ func (c *Council) SnapshotParts() [][]byte {
 			b = wire.AppendBool(b, c.settling.thrifty)
 		}
 	}
-	return append(parts, c.appendAllowances(c.appendNotices(c.appendOutages(c.appendDrafts(c.appendLateness(b))))))
+	return append(parts, c.appendAllowances(c.appendNotices(c.appendOutages(c.drafts.Append(c.appendLateness(b), c.net.network(), c.ledgers.Funds)))))
 }
 
 // encodeInParts encodes so many items, side by side. There may be millions, and a list that grew to hold them all would be copied many times.
@@ -84,7 +84,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		r.Require(s.settling.configVersion <= s.net.ConfigVersion)
 	}
 	s.readLateness(r)
-	s.readDrafts(r)
+	s.drafts.Read(r, s.net.network(), s.ledgers.Funds)
 	s.readOutages(r)
 	s.readNotices(r)
 	s.readAllowances(r)

@@ -7,6 +7,7 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/council/drafts"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting/timetable"
 	"korvane.example/korvane/internal/replica"
@@ -22,7 +23,7 @@ type drafter struct {
 	nudge func()
 
 	mu    sync.Mutex
-	step  council.DraftStep
+	step  drafts.Step
 	times timetable.Timetable
 	// lead is what the clock last said of the balance check, and saidMend its last vote for a mend.
 	lead     time.Duration
@@ -32,7 +33,7 @@ type drafter struct {
 }
 
 // observe takes the council's next step.
-func (d *drafter) observe(step council.DraftStep) {
+func (d *drafter) observe(step drafts.Step) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if step != d.step && step.Marks > 0 {

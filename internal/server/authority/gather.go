@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/council/drafts"
 	"korvane.example/korvane/internal/core/lots"
 	"korvane.example/korvane/internal/core/machine"
 )
@@ -41,7 +42,7 @@ type gathering struct {
 	// mandates is how many the tally has been sent. Only the council's follower uses it.
 	mandates uint64
 	// marks are the council's latest, and stirred is told when those change or the tally comes to one.
-	marks   atomic.Pointer[council.Marks]
+	marks   atomic.Pointer[drafts.Marks]
 	stirred chan struct{}
 	// unmarked ends when there is a new mark, so that the collectors stop waiting for whole chunks.
 	unmarked atomic.Pointer[spell]

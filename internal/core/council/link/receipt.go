@@ -41,6 +41,11 @@ type paging struct {
 // Incomplete reports whether a balance check or a lock has been answered, and not in full.
 func (s *Stream) Incomplete() bool { return s.paging.from != 0 && s.Received >= s.paging.from }
 
+// Answered reports whether the council has the receipts up to an instruction, and lacks none of their pages.
+func (s *Stream) Answered(instruction uint64) bool {
+	return s.Received >= instruction && !s.Incomplete()
+}
+
 // assetsOn returns how many assets a ledger has.
 func assetsOn(net *protocol.Network, ledger protocol.Group) int {
 	if ledger == protocol.TitleNet {
