@@ -53,7 +53,7 @@ func (t *Timetable) Note(earlier int, left, took time.Duration) {
 // What those cannot account for is overhead, as when a mend unties an auction's knots afresh.
 func (t *Timetable) NoteMend(left, took time.Duration, rows int) {
 	t.marked = left
-	t.overhead = max(took/4, took-2*t.perRow*time.Duration(rows))
+	t.overhead = max(took/4, took-t.perRow*time.Duration(rows))
 	if perRow := took / time.Duration(max(1, rows)); t.perRow == 0 || perRow < t.perRow {
 		t.perRow = perRow
 	}
