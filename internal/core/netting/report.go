@@ -50,7 +50,12 @@ func (d *draft) describe() Fit {
 }
 
 // keepLists takes the place of describe after a mend. It leaves the cut only the accounts that move later.
+// To copy the lists takes longer than to correct them for a few, so it waits until a part in listedPart of the accounts have moved.
 func (d *draft) keepLists() {
+	const listedPart = 32
+	if d.moved.count() < d.count/listedPart {
+		return
+	}
 	if d.keepsBlame() {
 		d.blameAgain()
 	} else {

@@ -147,6 +147,13 @@ func (b bitmap) without(except bitmap) []uint32 {
 	return slices.Concat(parts...)
 }
 
+func (b bitmap) count() (numbers int) {
+	for _, word := range b {
+		numbers += bits.OnesCount64(word)
+	}
+	return numbers
+}
+
 func (b bitmap) list() []uint32 { return b.without(make(bitmap, len(b))) }
 
 // ranks returns, for each stripe and for the end, how many numbers before it are in this set and not in another.

@@ -68,6 +68,9 @@ func (d *drafter) votes(lead time.Duration) (due []protocol.Claim) {
 		due = append(due, d.step.Vote)
 	}
 	if d.mendDue(g) {
+		if d.saidMend.Slot != d.step.Mend.Slot {
+			d.times.NoteCall(d.left(d.step.Cycle))
+		}
 		d.saidMend = d.step.Mend
 		due = append(due, d.step.Mend)
 	}

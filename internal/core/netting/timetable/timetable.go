@@ -16,8 +16,8 @@ const (
 	mendPart, leastMended = 3, 1 << 13
 	// It comes sooner if the obligations that wait would take a part in backlogPart of the time that is left.
 	backlogPart = 6
-	// voteTime is the most that is allowed for ordering a vote. A slow balance check shows a busy ledger, and a mend asks none.
-	voteTime = 100 * time.Millisecond
+	// voteTime is about how long a vote, or the cut, takes to be ordered. Only a mend that was delayed shows a slower log.
+	voteTime, longestDelay = 100 * time.Millisecond, 500 * time.Millisecond
 	// Each further draft comes when a part in shrinkage of the time is left.
 	shrinkage = 4
 	// remembered is how many cycles' first drafts are gone by.
@@ -32,6 +32,8 @@ type Timetable struct {
 	// marked is how long before its cut-off the last draft or mend began.
 	// overhead is how much of that it would have taken with no new obligations, if it was a mend.
 	marked, overhead time.Duration
+	// called is how much time was left when this authority last voted for a mend, or zero once that has begun. delay is how much later that was.
+	called, delay time.Duration
 	// perRow is the least that any mend of the cycle has taken for each obligation, or zero.
 	perRow time.Duration
 }
@@ -41,18 +43,25 @@ func (t *Timetable) Note(earlier int, left, took time.Duration) {
 	t.left = left
 	t.marked = left
 	t.overhead = 0
+	t.called = 0
 	t.expected = took
 	if earlier == 0 {
 		t.firsts = append(t.firsts[max(0, len(t.firsts)+1-remembered):], took)
 		t.expected = took / 2
 		t.perRow = 0
+		t.delay = 0
 	}
 }
+
+// NoteCall takes the time that was left at this authority's first vote for a mend.
+func (t *Timetable) NoteCall(left time.Duration) { t.called = left }
 
 // NoteMend takes the time that was left when a mend began, how long it took, and how many obligations were new to it.
 // What those cannot account for is overhead, as when a mend unties an auction's knots afresh.
 func (t *Timetable) NoteMend(left, took time.Duration, rows int) {
 	t.marked = left
+	t.delay = max(0, t.called-left)
+	t.called = 0
 	t.overhead = max(took/4, took-t.perRow*time.Duration(rows))
 	if perRow := took / time.Duration(max(1, rows)); t.perRow == 0 || perRow < t.perRow {
 		t.perRow = perRow
@@ -63,7 +72,8 @@ func (t *Timetable) NoteMend(left, took time.Duration, rows int) {
 // Mends come ever closer together, so a rush of any size leaves little for the cut-off, and a steady market pays for only a dozen.
 // One that runs past the cut-off does work that the cut would have had to, so it is called for as long as there is time for its overhead.
 func (t *Timetable) MendDue(unfitted int, left, balanceCheck time.Duration) bool {
-	if unfitted < leastMended || left <= min(balanceCheck/2, voteTime)+t.overhead {
+	ordering := max(min(balanceCheck/2, voteTime), min(t.delay, longestDelay)-voteTime)
+	if unfitted < leastMended || left <= ordering+t.overhead {
 		return false
 	}
 	return left <= t.marked-t.marked/mendPart || t.perRow*time.Duration(unfitted) >= left/backlogPart && left <= t.marked-t.marked/backlogPart

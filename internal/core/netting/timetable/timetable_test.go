@@ -94,3 +94,12 @@ func TestNoMendIsCalledForThatWouldEndAfterTheCutoff(t *testing.T) {
 		t.Error("a mend of 400 ms should begin 600 ms before the cut-off, and not 450")
 	}
 }
+
+func TestNoMendIsCalledForThatASlowLogWouldOrderWithTheCut(t *testing.T) {
+	var table Timetable
+	table.NoteCall(1400 * time.Millisecond)
+	table.NoteMend(time.Second, 100*time.Millisecond, 1e5)
+	if !table.MendDue(1e5, 450*time.Millisecond, 150*time.Millisecond) || table.MendDue(1e5, 350*time.Millisecond, 150*time.Millisecond) {
+		t.Error("a mend of 100 ms whose vote takes 400 should be called for 450 ms before the cut-off, and not 350")
+	}
+}
