@@ -11,7 +11,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Reserve makes, draws or releases any number of reservations, whose requests
+// Reserve makes, draws or releases any number of reservations, or parts of them, whose requests
 // are already signed, and returns a result for each that three authorities agree
 // on. Beside an error it still returns the results that it has. A result has no
 // version, so call [Handle.CatchUp] before a read of positions that must show it, as [Handle.Funding] does.
@@ -117,29 +117,44 @@ type Reservation struct {
 	Since uint64
 	// IDUsed says that it is Unknown for good, since the caller has used this id of its own for another request.
 	IDUsed bool
+	// PartsDrawn and PartsReleased have been taken under certificates of their own. State and Verdict are those of the rest.
+	PartsDrawn, PartsReleased uint64
 }
+
+// Left returns what is still reserved, or what was when the reservation got its verdict. A draw or a release of the whole must name it.
+func (r Reservation) Left() uint64 { return r.Request.Amount - r.PartsDrawn - r.PartsReleased }
 
 // Reservation describes the reservation that a member made under an id, to that
 // member or its beneficiary. Three authorities agree on it, or five on Unknown.
 func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservation, error) {
-	if !carriable(member, id) {
+	return h.ReservationPart(ctx, member, id, "")
+}
+
+// ReservationPart is [Handle.Reservation] for the part that the beneficiary has drawn or released under an id of its own. It has that request, and
+// the part's certificate. It is Unknown if the request was refused. A part that took all that was left has ended the reservation, which is then described.
+func (h *Handle) ReservationPart(ctx context.Context, member, id, part string) (Reservation, error) {
+	if !carriable(member, id, part) {
 		return Reservation{State: Unknown}, nil
 	}
 	p := poll[Reservation]{
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: believed(protocol.Council),
 		same: func(a, b Reservation) bool {
-			return a.State == b.State && a.Request == b.Request && a.Verdict == b.Verdict && a.Since == b.Since && a.IDUsed == b.IDUsed
+			return a.State == b.State && a.Request == b.Request && a.Verdict == b.Verdict && a.Since == b.Since && a.IDUsed == b.IDUsed &&
+				a.PartsDrawn == b.PartsDrawn && a.PartsReleased == b.PartsReleased
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Reservation], error) {
 			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			m, err := n.clearing.GetReservation(ctx, &pb.GetReservationRequest{Pass: authToken, Member: member, Id: id})
+			m, err := n.clearing.GetReservation(ctx, &pb.GetReservationRequest{Pass: authToken, Member: member, Id: id, Part: part})
 			if err != nil {
 				return nil, err
 			}
-			r := Reservation{State: stateOf(pb.GetReservationResponse_State_name, int32(m.State)), Request: api.ToRequest(m.Request), Since: m.SinceCycle, IDUsed: m.IdUsed}
+			r := Reservation{
+				State: stateOf(pb.GetReservationResponse_State_name, int32(m.State)), Request: api.ToRequest(m.Request), Since: m.SinceCycle, IDUsed: m.IdUsed,
+				PartsDrawn: m.PartsDrawn, PartsReleased: m.PartsReleased,
+			}
 			r.Verdict, r.Certificate, err = h.client.checkVerdict(h.client.Network().ReservationDigest(&r.Request), m.Verdict, m.Certificate)
 			if err != nil {
 				return nil, falsify(err)
@@ -157,7 +172,7 @@ func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservatio
 
 // An OpenReservation is one that a ledger has locked, and has not yet reported as drawn or released.
 type OpenReservation struct {
-	// Request has the terms of the request that made it, without the signature.
+	// Request has the terms of the request that made it, without the signature, and with the amount that is left.
 	Request protocol.Request
 	State   State // Held or Ending
 	// Since is the cycle that was open when it was locked.

@@ -148,6 +148,9 @@ func (n *Network) RecoversFromClosingStates() bool { return n.ProtocolVersion() 
 // OpensCashAccountsFreely reports whether a transfer of cash weighs the same whomever it pays. Each member has only one cash account, so no payer can fill that ledger.
 func (n *Network) OpensCashAccountsFreely() bool { return n.ProtocolVersion() >= 4 }
 
+// SplitsReservations reports whether a reservation's beneficiary may draw or release a part of it.
+func (n *Network) SplitsReservations() bool { return n.ProtocolVersion() >= 4 }
+
 // DatesReservations reports whether the council remembers, of a reservation that has ended, the cycle in which it was locked.
 func (n *Network) DatesReservations() bool { return n.ProtocolVersion() >= 4 }
 

@@ -75,6 +75,8 @@ const (
 	IDReused            Reason = "ID_REUSED"
 	UnknownReservation  Reason = "UNKNOWN_RESERVATION"
 	ReservationDiffers  Reason = "RESERVATION_DIFFERS"
+	MoreThanHeld        Reason = "MORE_THAN_HELD"
+	PartNotInForce      Reason = "PART_NOT_IN_FORCE"
 	NotHeld             Reason = "NOT_HELD"
 	TooManyReservations Reason = "TOO_MANY_RESERVATIONS"
 	TakenBack           Reason = "TAKEN_BACK"
@@ -182,12 +184,14 @@ var advice = map[Reason]string{
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used with other terms, whose result stands; use a new id only for a different request.",
 	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",
-	ReservationDiffers:  "The reservation has another amount or asset, and can be drawn or released only whole; repeat its own terms under a new id. To lower it, have its holder reserve the smaller amount, and then release this one.",
+	ReservationDiffers:  "The reservation has another asset, or another amount left; read it, and repeat those under a new id. To take less than is left, draw or release a part.",
 	TooManyReservations: "You have 4,096 reservations open, which is the limit; have some drawn or released, and use a new id.",
 	TakenBack:           "Its signer took it back while it waited for a cycle's lock; to make it after all, use a new id.",
 	TooManyAccounts:     "The ledger has too many accounts to open more; pay accounts that already hold the asset, and use a new id.",
 	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers, requests or mandates for this cycle; send it again after the cut-off. A payment that a recovery has lost also gets this until its payer can make it again.",
 	WaitingForLock:      "This is not a refusal: a cycle has locked the funds, and it will be decided once the cycle lets go of them; send it again to learn the answer.",
+	MoreThanHeld:        "The reservation has less left than this part, and nothing was taken; read what is left, and ask for no more, under a new id.",
+	PartNotInForce:      "A part of a reservation can be drawn or released only from protocol version 4, and this network has not switched to it. Whoever holds the signed request can have it carried out after the switch, so draw or release the whole under the same id.",
 	NotHeld:             "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
 
 	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated." + revivable + rebooking,
@@ -254,6 +258,6 @@ func (r Reason) Provisional() bool {
 
 // Dated reports whether an amendment could put the fault right, so that a node which lags may find it wrongly.
 func (r Reason) Dated() bool {
-	return r == UnknownMember || r == UnknownSecurity || r == UnknownVenue || r == BadSignature || r == BadPass || r == KindNotInForce ||
+	return r == UnknownMember || r == UnknownSecurity || r == UnknownVenue || r == BadSignature || r == BadPass || r == KindNotInForce || r == PartNotInForce ||
 		r == BadModification // The switch to version 2 lets a marked side through.
 }

@@ -138,7 +138,7 @@ func (v Verdict) String() string {
 	return map[Verdict]string{Commit: "commit", Abort: "abort"}[v]
 }
 
-// A Step is an item of an instruction: a Stage, a Lock, a Reserve, a Certificate, a BalanceCheck, an Amendment or an
+// A Step is an item of an instruction: a Stage, a Lock, a Reserve, a Split, a Certificate, a BalanceCheck, an Amendment or an
 // Inquiry. The five signatures on the instruction are the authorities' approval of each.
 type Step interface {
 	// Append appends the step's encoding, which starts with its tag.
@@ -156,6 +156,7 @@ const (
 	tagAmendment
 	tagInquiry
 	tagStage
+	tagSplit
 )
 
 // Lock asks a ledger to lock its part of a proposal.
@@ -182,6 +183,18 @@ type Reserve struct{ Request Request }
 
 // Append implements Step.
 func (s Reserve) Append(b []byte) []byte { return s.Request.Append(append(b, tagReserve)) }
+
+// Split makes a part of a reservation into a reservation of its own, whose digest is the [Network.ReservationDigest] of the
+// beneficiary's request. It unlocks nothing and has no result. The next step is the part's certificate.
+type Split struct {
+	Reservation Hash
+	Request     Request
+}
+
+// Append implements Step.
+func (s Split) Append(b []byte) []byte {
+	return s.Request.Append(append(append(b, tagSplit), s.Reservation[:]...))
+}
 
 // A Certificate is the one verdict on a digest. Both ledgers get the same one.
 type Certificate struct {
@@ -214,6 +227,11 @@ func ReadStep(r *wire.Reader) Step {
 		return s
 	case tagReserve:
 		return Reserve{Request: ReadRequest(r)}
+	case tagSplit:
+		return Split{
+			Reservation: r.Hash(),
+			Request:     ReadRequest(r),
+		}
 	case tagCertificate:
 		c := Certificate{
 			Digest:  r.Hash(),

@@ -169,19 +169,36 @@ func OperatorOf(name string) (authority int, ok bool) {
 type Action uint8
 
 // The member signs Margin and Guarantee, which make a reservation. Only its
-// beneficiary can end it, by Draw or Release.
+// beneficiary can end it, by Draw or Release, or take a part of it, by DrawPart or ReleasePart.
 const (
 	Margin Action = iota + 1
 	Guarantee
 	Draw
 	Release
+	DrawPart
+	ReleasePart
 )
+
+// TakesPart reports whether the action draws or releases the request's amount, and leaves any rest reserved.
+func (a Action) TakesPart() bool { return a == DrawPart || a == ReleasePart }
+
+// Verdict returns that of the certificate for which a draw or a release asks, or zero.
+func (a Action) Verdict() Verdict {
+	switch a {
+	case Draw, DrawPart:
+		return Commit
+	case Release, ReleasePart:
+		return Abort
+	case Margin, Guarantee:
+	}
+	return 0
+}
 
 // Reserves reports whether the action makes a new reservation.
 func (a Action) Reserves() bool { return a == Margin || a == Guarantee }
 
 // A Request asks the council to make or end a reservation. A Draw or Release
-// repeats the reservation's terms. The council answers each ID of a signer
+// repeats the reservation's terms, with the amount that is left. A part has its own amount. The council answers each ID of a signer
 // once, and repeats that answer.
 type Request struct {
 	Action      Action
@@ -232,7 +249,7 @@ func (n *Network) RequestDigest(q *Request) Hash {
 	return n.digest(labelRequest, q.appendTerms(make([]byte, 0, 128)))
 }
 
-// ReservationDigest returns the digest that the certificate of a reservation names, given the request that made it.
+// ReservationDigest returns the digest that the certificate of a reservation names, given the request that made it or that takes a part.
 // It covers the signature, so that a member who is shown the certificate's leaf in a path cannot confirm a guess at the terms.
 func (n *Network) ReservationDigest(made *Request) Hash {
 	return n.digest(labelReservation, made.Append(make([]byte, 0, 192)))
@@ -255,14 +272,18 @@ func (n *Network) CheckRequests(requests []Request) []Reason {
 // CheckRequestTerms checks all of a request but its signature.
 func (n *Network) CheckRequestTerms(q *Request) Reason {
 	switch {
-	case q.Action < Margin || q.Action > Release || q.Action.Reserves() && q.Reservation != "":
+	case q.Action < Margin || q.Action > ReleasePart || q.Action.Reserves() && q.Reservation != "":
 		return Malformed
 	case !validName(q.ID) || !q.Action.Reserves() && !validName(q.Reservation):
 		return BadID
 	case !n.isMember(q.Beneficiary):
 		return UnknownMember
 	}
-	return n.checkHolding(q.Member, q.Asset, q.Amount)
+	reason := n.checkHolding(q.Member, q.Asset, q.Amount)
+	if reason == OK && q.Action.TakesPart() && !n.SplitsReservations() {
+		return PartNotInForce
+	}
+	return reason
 }
 
 // MaxAuthTokenLife is how far ahead of a node's clock an auth token may expire.

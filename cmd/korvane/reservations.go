@@ -66,47 +66,58 @@ func (c *caller) endReservation(ctx context.Context, q protocol.Request, id *req
 	})
 }
 
-func (c *caller) findReservation(ctx context.Context, holder, id string) (client.Reservation, error) {
+func (c *caller) findReservation(ctx context.Context, holder, id, part string) (client.Reservation, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
-	r, err := c.Reservation(ctx, holder, id)
+	r, err := c.ReservationPart(ctx, holder, id, part)
 	if err == nil && r.State == client.Unknown {
 		err = &client.RefusedError{Reason: protocol.UnknownReservation}
 	}
 	return r, err
 }
 
+const partHelp = `
+
+With --amount it takes only that, under a certificate of its own, and the rest stays reserved.
+Each part needs an --id, so that a repeat from any computer takes nothing more.`
+
 func drawCommand() *cobra.Command {
-	return endingCommand(protocol.Draw, "drew %d of %s from %s", &cobra.Command{
+	return endingCommand(protocol.Draw, protocol.DrawPart, "drew %d of %s from %s", &cobra.Command{
 		Use:     "draw RESERVATION",
 		Short:   "As its beneficiary, take what a reservation holds",
-		Long:    "Draw has the authorities certify a commit, on which the ledger pays you the whole amount.",
-		Example: "  korvane draw --member M0002 --holder M0001 margin-7",
+		Long:    "Draw has the authorities certify a commit, on which the ledger pays you all that is left." + partHelp,
+		Example: "  korvane draw --member M0002 --holder M0001 margin-7\n  korvane draw --member M0002 --holder M0001 --amount 2500 --id call-1 margin-7",
 	})
 }
 
 func releaseCommand() *cobra.Command {
-	return endingCommand(protocol.Release, "released %d of %s to %s", &cobra.Command{
+	return endingCommand(protocol.Release, protocol.ReleasePart, "released %d of %s to %s", &cobra.Command{
 		Use:     "release RESERVATION",
 		Short:   "As its beneficiary, give back what a reservation holds",
-		Long:    "Release has the authorities certify an abort, on which the ledger unlocks the whole amount.",
-		Example: "  korvane release --member M0002 --holder M0001 margin-7",
+		Long:    "Release has the authorities certify an abort, on which the ledger unlocks all that is left." + partHelp,
+		Example: "  korvane release --member M0002 --holder M0001 margin-7\n  korvane release --member M0002 --holder M0001 --amount 2500 --id call-1 margin-7",
 	})
 }
 
-// endingCommand makes cmd look up a reservation's terms, and ask to end it.
-func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cobra.Command {
+// endingCommand makes cmd look up a reservation's terms, and ask to end it or to take a part.
+func endingCommand(action, inPart protocol.Action, done string, cmd *cobra.Command) *cobra.Command {
 	var c caller
 	var holder string
+	var amount uint64
 	var id requestID
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.Flags().StringVar(&holder, "holder", "", "the member who made the reservation")
+	cmd.Flags().Uint64Var(&amount, "amount", 0, "take only so many minor units of cash, or units of a security (default all that is left)")
+	annotate(cmd, aboveZero, "amount")
 	id.flag(cmd)
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		if amount != 0 && id == "" {
+			return usageErrorf("give this part an --id of your own, so that a repeat takes nothing more")
+		}
 		if err := c.recall(args); err != nil {
 			return err
 		}
-		r, err := c.findReservation(ctx, holder, args[0])
+		r, err := c.findReservation(ctx, holder, args[0], "")
 		if err != nil {
 			return beforeWriting(err)
 		}
@@ -115,6 +126,11 @@ func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cob
 			return exitError{error: fmt.Errorf("only its beneficiary, %s, can end this reservation", q.Beneficiary), code: exitNo}
 		}
 		q.Action = action
+		q.Amount = r.Left()
+		if amount != 0 {
+			q.Action = inPart
+			q.Amount = amount
+		}
 		q.Reservation = args[0]
 		return c.endReservation(ctx, q, &id, fmt.Sprintf(done, q.Amount, q.Asset, q.Member))
 	}, "holder")
@@ -122,7 +138,7 @@ func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cob
 
 func reservationCommand() *cobra.Command {
 	var c caller
-	var holder string
+	var holder, part string
 	cmd := &cobra.Command{
 		Use:   "reservation RESERVATION",
 		Short: "Describe a reservation that you made, or that is in your favour",
@@ -133,8 +149,9 @@ certified digest covers.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&holder, "holder", "", "the member who made the reservation (default you)")
+	cmd.Flags().StringVar(&part, "part", "", "describe the part that was drawn or released under this `id`, with its own certificate")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		r, err := c.findReservation(ctx, cmp.Or(holder, c.member), args[0])
+		r, err := c.findReservation(ctx, cmp.Or(holder, c.member), args[0], part)
 		if err != nil {
 			return err
 		}
@@ -142,23 +159,29 @@ certified digest covers.`,
 		kind := reservationKind(r.Request)
 		digest := c.network.ReservationDigest(&r.Request)
 		return c.print(struct {
-			ID          string          `json:"id"`
-			Kind        string          `json:"kind"`
-			State       client.State    `json:"state"`
-			Holder      string          `json:"holder"`
-			Beneficiary string          `json:"beneficiary"`
-			Asset       string          `json:"asset"`
-			Amount      uint64          `json:"amount"`
-			Signature   string          `json:"signature"`
-			Digest      string          `json:"digest"`
-			Verdict     string          `json:"verdict,omitzero"`
-			Certificate json.RawMessage `json:"certificate,omitzero"`
+			ID            string          `json:"id"`
+			Kind          string          `json:"kind"`
+			State         client.State    `json:"state"`
+			Holder        string          `json:"holder"`
+			Beneficiary   string          `json:"beneficiary"`
+			Asset         string          `json:"asset"`
+			Amount        uint64          `json:"amount"`
+			PartsDrawn    uint64          `json:"parts_drawn,omitzero"`
+			PartsReleased uint64          `json:"parts_released,omitzero"`
+			Signature     string          `json:"signature"`
+			Digest        string          `json:"digest"`
+			Verdict       string          `json:"verdict,omitzero"`
+			Certificate   json.RawMessage `json:"certificate,omitzero"`
 		}{
 			ID: q.ID, Kind: kind, State: r.State, Holder: q.Member, Beneficiary: q.Beneficiary, Asset: q.Asset, Amount: q.Amount,
+			PartsDrawn: r.PartsDrawn, PartsReleased: r.PartsReleased,
 			Signature: hex.EncodeToString(q.Signature[:]), Digest: hex.EncodeToString(digest[:]),
 			Verdict: r.Verdict.String(), Certificate: proofJSON(r.Certificate),
 		}, func(w io.Writer) {
-			fmt.Fprintf(w, "%s %q, %d of %s from %s in favour of %s: %s\n", kind, q.ID, q.Amount, q.Asset, q.Member, q.Beneficiary, r.State)
+			fmt.Fprintf(w, "%s %q, %d of %s from %s in favour of %s: %s\n", kind, q.ID, r.Left(), q.Asset, q.Member, q.Beneficiary, r.State)
+			if r.Left() != q.Amount {
+				fmt.Fprintf(w, "It was made for %d. Parts have drawn %d of that, and released %d.\n", q.Amount, r.PartsDrawn, r.PartsReleased)
+			}
 			if r.Certificate != nil {
 				fmt.Fprintln(w, r.Verdict, certifiedBy(r.Certificate))
 			}
@@ -169,6 +192,8 @@ certified digest covers.`,
 func reservationKind(q protocol.Request) string {
 	if q.Action == protocol.Guarantee {
 		return "guarantee"
+	} else if q.Action.TakesPart() {
+		return "part"
 	}
 	return "margin"
 }

@@ -60,7 +60,7 @@ func (b *book) total(version uint64) (sure int64, maybe []int64) {
 			if h.to.after >= version || !h.drawn() {
 				continue
 			}
-			if amount := int64(h.made.request.Amount) * int64(2*i-1); version >= h.to.by {
+			if amount := h.amount * int64(2*i-1); version >= h.to.by {
 				sure += amount
 			} else {
 				maybe = append(maybe, amount)
@@ -74,10 +74,10 @@ func (b *book) total(version uint64) (sure int64, maybe []int64) {
 func (b *book) reserved(version uint64) (least, most int64) {
 	for _, h := range b.holds {
 		if h.from.by <= version && version <= h.to.after {
-			least += int64(h.made.request.Amount)
+			least += h.amount
 		}
 		if h.from.after < version && version < h.to.by {
-			most += int64(h.made.request.Amount)
+			most += h.amount
 		}
 	}
 	return least, most
@@ -93,12 +93,12 @@ func (b *book) leastAfter(version, cycle uint64, by int64) (sum int64) {
 	}
 	for _, h := range b.holds {
 		if h.from.after < version && (h.ended == nil || h.drawn() || h.ended.answered >= by) {
-			sum -= int64(h.made.request.Amount)
+			sum -= h.amount
 		}
 	}
 	for _, h := range b.draws {
 		if h.ended.answered < by {
-			sum += int64(h.made.request.Amount)
+			sum += h.amount
 		}
 	}
 	return sum
@@ -178,7 +178,7 @@ func (j *judge) keepBooks() {
 		}
 	}
 	place := []func(*outcome) window{titleNet: j.windows(titleNet), reserve: j.windows(reserve)}
-	for _, h := range j.holds {
+	for _, h := range j.holdsAndParts() {
 		q := h.made.request
 		if !h.made.applied() {
 			continue
@@ -423,7 +423,7 @@ func (j *judge) refusals() {
 			j.saw(neverOverdrawn, "a ledger transaction refused although the account held enough, counting what was locked", free >= amount)
 			for _, h := range b.holds {
 				if h.from.after < version && version <= h.to.by {
-					free -= int64(h.made.request.Amount)
+					free -= h.amount
 				}
 			}
 			for _, m := range b.upTo(version)[len(b.upTo(version-1)):] {
@@ -467,7 +467,7 @@ func (j *judge) refusedReservations() {
 		}
 		for _, other := range b.holds {
 			if other.from.after < tried.by && other.to.by > tried.after {
-				least -= int64(other.made.request.Amount)
+				least -= other.amount
 			}
 		}
 		j.hold(neverOverdrawn, "a reservation refused for a shortfall may have had one, whatever a cycle had locked", least < int64(q.Amount), id, q.Asset, q.Amount, "with at least", least, "in", tried)

@@ -79,7 +79,7 @@ func (j *judge) reservationLists() {
 			}
 			q := h.made.request
 			j.hold(endedOnce, "a list gives the true terms, in order, of what was asked for", askedFor(q) && inOrder(last, open) < 0 &&
-				open.Beneficiary == q.Beneficiary && open.Asset == q.Asset && open.Amount == q.Amount &&
+				open.Beneficiary == q.Beneficiary && open.Asset == q.Asset && h.mayShowLeft(x.entry, int64(open.Amount), j.atRest(x.entry)) &&
 				open.Guarantee == (q.Action == pb.ReservationRequest_ACTION_GUARANTEE) && open.SinceCycle <= j.net.open(x.Got), x.entry, open, q)
 			j.hold(endedOnce, "a listed reservation is ending only if somebody has ended it, and in the end none is",
 				(!open.Ending || h.ended != nil && h.ended.firstSent < x.Got) && (!j.atRest(x.entry) || h.ended == nil), x.entry, open)

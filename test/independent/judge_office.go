@@ -231,7 +231,7 @@ func (j *judge) accountStatements() {
 				continue
 			}
 			h := cmp.Or(j.holds[usedID{council, member, m.Id}], j.holds[usedID{council, m.Counterparty, m.Id}])
-			j.hold(statementsTrue, "a draw in a statement took place", h != nil && h.drawn() && h.made.request.Amount == uint64(max(m.Amount, -m.Amount)), x.entry, m)
+			j.hold(statementsTrue, "a draw in a statement took place", h.causeOf(member, m) != nil, x.entry, m)
 		}
 		for _, asset := range j.assetsOf(ledger) {
 			b := j.book(account{member, asset})

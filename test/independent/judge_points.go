@@ -62,7 +62,7 @@ func (j *judge) points() {
 	}
 	for x := range answered[*pb.GetReservationRequest, *pb.GetReservationResponse](j) {
 		j.named(x.entry, "council")
-		same(x.entry, &pb.GetReservationResponse{State: x.r.State, Verdict: x.r.Verdict}, x.q.Pass.Member, x.q.Member, x.q.Id)
+		same(x.entry, &pb.GetReservationResponse{State: x.r.State, Verdict: x.r.Verdict, PartsDrawn: x.r.PartsDrawn, PartsReleased: x.r.PartsReleased}, x.q.Pass.Member, x.q.Member, x.q.Id, x.q.Part)
 	}
 	for x := range answered[*pb.GetPositionsRequest, *pb.GetPositionsResponse](j) {
 		if mark := versionMarks[groupOf(x.Node)]; x.Kind != sdkPositions {
@@ -99,7 +99,7 @@ func (j *judge) pointsOfWrites() {
 		}
 	}
 	for x := range answered[*pb.GetReservationRequest, *pb.GetReservationResponse](j) {
-		if at := made[[2]string{x.q.Member, x.q.Id}]; at > 0 && pointIn(x.Point)["council"] >= at && x.q.Pass.Member == x.q.Member {
+		if at := made[[2]string{x.q.Member, x.q.Id}]; at > 0 && pointIn(x.Point)["council"] >= at && x.q.Pass.Member == x.q.Member && x.q.Part == "" {
 			j.hold(atOnePoint, "a reservation is held from its write's point on", x.r.State >= pb.GetReservationResponse_STATE_HELD, x.entry, x.r.State, x.Point, "made at", at)
 		}
 	}

@@ -115,8 +115,8 @@ func (j *judge) transactionApplied(e *entry, p period, movements []*pb.Movement,
 				j.hold(statementsTrue, "a net leg has the time at which its ledger applied the commit", m.AppliedMs == finalMS, e, m, finalMS)
 			}
 		case pb.Movement_KIND_PLEDGE, pb.Movement_KIND_RELEASE, pb.Movement_KIND_DRAW:
-			h := cmp.Or(j.holds[usedID{council, p.member, m.Id}], j.holds[usedID{council, m.Counterparty, m.Id}])
-			if !j.hold(statementsTrue, "a pledge, release or draw is that of a reservation", h != nil && h.explains(p.member, m), e, p, m) {
+			h := cmp.Or(j.holds[usedID{council, p.member, m.Id}], j.holds[usedID{council, m.Counterparty, m.Id}]).causeOf(p.member, m)
+			if !j.hold(statementsTrue, "a pledge, release or draw is that of a reservation", h != nil, e, p, m) {
 				continue
 			}
 			versions, caused = h.from, h.made.firstSent
@@ -145,12 +145,12 @@ func (j *judge) transactionApplied(e *entry, p period, movements []*pb.Movement,
 // explains reports whether a movement in a member's statement is a step that the reservation took.
 func (h *hold) explains(member string, m *pb.Movement) bool {
 	q := h.made.request
-	amount, got := int64(q.Amount), holding{amount: m.Amount, pledged: m.Pledged}
+	amount, got := h.amount, holding{amount: m.Amount, pledged: m.Pledged}
 	switch {
 	case !h.made.applied() || m.Asset != q.Asset:
 		return false
 	case m.Kind == pb.Movement_KIND_PLEDGE:
-		return member == q.Member && got == holding{pledged: amount}
+		return member == q.Member && got == holding{pledged: int64(q.Amount)}
 	case m.Kind == pb.Movement_KIND_RELEASE:
 		return member == q.Member && h.ended != nil && !h.drawn() && got == holding{pledged: -amount}
 	case member == q.Member:

@@ -39,10 +39,14 @@ type hold struct {
 	ended *outcome // the draw or release that was carried out, if any
 	// from and to are where on its ledger it was locked, and ended.
 	from, to window
+	// parts are those that have been taken and left a rest. The books count each as a reservation of its own, made with this one.
+	parts []*hold
+	// amount is what the parts have left.
+	amount int64
 }
 
 func (h *hold) drawn() bool {
-	return h.ended != nil && h.ended.request.Action == pb.ReservationRequest_ACTION_DRAW
+	return h.ended != nil && isDraw(h.ended.request)
 }
 
 func (j *judge) transactionsAndRequests() {
@@ -124,11 +128,12 @@ func (j *judge) reservations() bool {
 		j.saw(retriesSame, "an id with rival terms", len(rivals) > 1)
 		owners := slices.DeleteFunc(rivals, func(o *outcome) bool { return o.reason() == "ID_REUSED" })
 		if j.hold(retriesSame, "exactly one set of terms gets an id", len(owners) == 1, id, len(owners)) && id.group == council && !ends(owners[0].request) {
-			j.holds[id] = &hold{made: owners[0]}
+			j.holds[id] = &hold{made: owners[0], amount: int64(owners[0].request.Amount)}
 			j.hold(badInput, "a good reservation is refused only for a shortfall", owners[0].applied() || owners[0].reason() == "SHORTFALL" || isBar(owners[0].reason()), id, owners[0].result)
 		}
 	}
 
+	j.takeParts()
 	var lost []*outcome
 	for _, o := range j.requests {
 		q := o.request
@@ -138,14 +143,16 @@ func (j *judge) reservations() bool {
 		h := j.holds[usedID{council, q.Member, q.Reservation}]
 		if h == nil || q.Beneficiary != h.made.request.Beneficiary {
 			j.hold(endedOnce, "nobody else ends it, and not on other terms", o.reason() == "UNKNOWN_RESERVATION", q, o.result)
-		} else if q.Asset != h.made.request.Asset || q.Amount != h.made.request.Amount {
+		} else if h.hasPart(o) || j.refusedForParts(h, o) {
+			continue
+		} else if q.Asset != h.made.request.Asset || !isPart(q) && !h.mayHaveLeft(o) {
 			// From version 4 the beneficiary is told that the terms differ, if the reservation came first.
 			unknown := o.reason() == "UNKNOWN_RESERVATION" && (j.net.Version < 4 || o.firstSent <= h.made.answered)
 			differs := o.reason() == "RESERVATION_DIFFERS" && j.net.protocolVersion(math.MaxUint64) >= 4
 			j.hold(endedOnce, "nobody else ends it, and not on other terms", unknown || differs, q, o.result)
 		} else if !o.applied() {
 			lost = append(lost, o)
-		} else if j.hold(endedOnce, "only what is held is ended, and once", h.made.applied() && h.ended == nil, q) {
+		} else if j.hold(endedOnce, "only what is held is ended, and once", h.made.applied() && h.ended == nil && q.Amount == uint64(h.amount), q) {
 			h.ended = o
 			j.saw(endedOnce, "a draw", h.drawn())
 			j.saw(endedOnce, "a release", !h.drawn())
@@ -184,6 +191,14 @@ func (j *judge) reservationReads() {
 			j.hold(ownBusiness, "a reservation is only for its parties", x.r.State == pb.GetReservationResponse_STATE_UNKNOWN && x.r.Request == nil, x.entry, x.r)
 			continue
 		}
+		if i := slices.IndexFunc(h.parts, func(p *hold) bool { return p.ended.id == x.q.Part }); i >= 0 {
+			j.partRead(x.entry, x.r, h.parts[i])
+			continue
+		} else if x.q.Part != "" && (h.ended == nil || h.ended.id != x.q.Part || x.r.State == pb.GetReservationResponse_STATE_UNKNOWN && x.Sent <= j.quiet) {
+			j.hold(endedOnce, "a part that was not taken is unknown", x.r.State == pb.GetReservationResponse_STATE_UNKNOWN, x.entry, x.r)
+			continue
+		}
+		j.partsShown(x.entry, x.r, h)
 		// The states that it has passed through, of which the last is final.
 		life := []pb.GetReservationResponse_State{pb.GetReservationResponse_STATE_UNKNOWN, pb.GetReservationResponse_STATE_LOCKING, pb.GetReservationResponse_STATE_HELD}
 		verdict := pb.Verdict_VERDICT_UNSPECIFIED

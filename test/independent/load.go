@@ -556,6 +556,8 @@ func (r *run) margin(dice *rand.Rand) {
 		if slices.Contains(rich, member) {
 			return // This one is held to the end.
 		}
+	case 7, 8:
+		q = r.takeParts(q, twist == 7)
 	}
 	sleep(r.ctx, hold)
 	r.drawOrRelease(q)

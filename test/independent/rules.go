@@ -139,10 +139,10 @@ func signerOf(q *pb.ReservationRequest) string {
 
 func (n *network) checkRequest(ed *configVersion, q *pb.ReservationRequest) string {
 	return cmp.Or(
-		unless(q.Action >= 1 && q.Action <= 4 && (ends(q) || q.Reservation == ""), "MALFORMED"),
+		unless(q.Action >= 1 && q.Action <= 6 && (ends(q) || q.Reservation == ""), "MALFORMED"),
 		checkName(q.Id), unless(!ends(q), checkName(q.Reservation)),
 		ed.checkMember(q.Member), ed.checkMember(q.Beneficiary),
-		ed.checkAsset(q.Asset), checkAmount(q.Amount),
+		ed.checkAsset(q.Asset), checkAmount(q.Amount), unless(!isPart(q) || n.protocolVersion(ed.since) >= 4, "PART_NOT_IN_FORCE"),
 		n.checkSigned(ed, signerOf(q), council, n.requestDigest(q), q.Signature))
 }
 
@@ -150,14 +150,14 @@ func (n *network) checkRequest(ed *configVersion, q *pb.ReservationRequest) stri
 func atTheDoor(reason string) bool {
 	return slices.Contains([]string{
 		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
-		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_KIND", "KIND_NOT_IN_FORCE", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
+		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_KIND", "KIND_NOT_IN_FORCE", "PART_NOT_IN_FORCE", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
 		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY", "BAD_CLOSE_TIME", "BAD_CLOSE_LAST_DAY", "BAD_CLOSE_CASH", "BAD_SIDE", "BAD_TOLERANCE", "BAD_MODIFICATION",
 	}, reason)
 }
 
 // dated reports whether a reason is one that a later configuration version may not give.
 func dated(reason string) bool {
-	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE" || reason == "UNKNOWN_VENUE" || reason == "KIND_NOT_IN_FORCE"
+	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE" || reason == "UNKNOWN_VENUE" || reason == "KIND_NOT_IN_FORCE" || reason == "PART_NOT_IN_FORCE"
 }
 
 // The rest is the table of suspension and delisting in docs/operators/GOVERNANCE.md.
@@ -195,7 +195,7 @@ func (ed *configVersion) barsTransaction(o *pb.Order) string {
 
 func (ed *configVersion) barsRequest(q *pb.ReservationRequest) string {
 	if ends(q) {
-		return unless(q.Action == pb.ReservationRequest_ACTION_RELEASE, ed.bars(cash, q.Beneficiary))
+		return unless(!isDraw(q), ed.bars(cash, q.Beneficiary))
 	}
 	return ed.bars(q.Asset, q.Member, q.Beneficiary)
 }

@@ -80,12 +80,12 @@ func (j *judge) shareEvents() {
 			}
 		}
 	}
-	for _, h := range j.holds {
+	for _, h := range j.holdsAndParts() {
 		if !h.made.applied() {
 			continue
 		}
 		q := h.made.request
-		owner, amount := account{member: q.Member, asset: q.Asset}, int64(q.Amount)
+		owner, amount := account{member: q.Member, asset: q.Asset}, h.amount
 		id := add(h.made, workload.Reserve, owner, amount, q.Beneficiary)
 		if h.drawn() {
 			add(h.ended, workload.Draw, owner, amount, id)

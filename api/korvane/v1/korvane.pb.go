@@ -325,6 +325,9 @@ const (
 	ReservationRequest_ACTION_GUARANTEE   ReservationRequest_Action = 2
 	ReservationRequest_ACTION_DRAW        ReservationRequest_Action = 3
 	ReservationRequest_ACTION_RELEASE     ReservationRequest_Action = 4
+	// These take only the amount, and leave any rest reserved. They need protocol version 4.
+	ReservationRequest_ACTION_DRAW_PART    ReservationRequest_Action = 5
+	ReservationRequest_ACTION_RELEASE_PART ReservationRequest_Action = 6
 )
 
 // Enum value maps for ReservationRequest_Action.
@@ -335,13 +338,17 @@ var (
 		2: "ACTION_GUARANTEE",
 		3: "ACTION_DRAW",
 		4: "ACTION_RELEASE",
+		5: "ACTION_DRAW_PART",
+		6: "ACTION_RELEASE_PART",
 	}
 	ReservationRequest_Action_value = map[string]int32{
-		"ACTION_UNSPECIFIED": 0,
-		"ACTION_MARGIN":      1,
-		"ACTION_GUARANTEE":   2,
-		"ACTION_DRAW":        3,
-		"ACTION_RELEASE":     4,
+		"ACTION_UNSPECIFIED":  0,
+		"ACTION_MARGIN":       1,
+		"ACTION_GUARANTEE":    2,
+		"ACTION_DRAW":         3,
+		"ACTION_RELEASE":      4,
+		"ACTION_DRAW_PART":    5,
+		"ACTION_RELEASE_PART": 6,
 	}
 )
 
@@ -2480,7 +2487,8 @@ type ReservationRequest struct {
 	Member      string                    `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
 	Beneficiary string                    `protobuf:"bytes,4,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
 	Asset       string                    `protobuf:"bytes,5,opt,name=asset,proto3" json:"asset,omitempty"`
-	Amount      uint64                    `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	// In a draw or a release that is no part, all that is left.
+	Amount uint64 `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The id of the reservation to draw or release.
 	Reservation   string `protobuf:"bytes,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	Signature     []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
@@ -2726,10 +2734,13 @@ func (x *Result) GetVersion() uint64 {
 }
 
 type GetReservationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Member        string                 `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
-	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pass   *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Member string                 `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	Id     string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Unless this is empty, describe the part that the beneficiary has asked for under this id, with its own request and certificate.
+	// A part that took all that was left has ended the reservation, and the answer is then the reservation's.
+	Part          string `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2785,6 +2796,13 @@ func (x *GetReservationRequest) GetId() string {
 	return ""
 }
 
+func (x *GetReservationRequest) GetPart() string {
+	if x != nil {
+		return x.Part
+	}
+	return ""
+}
+
 type GetReservationResponse struct {
 	state   protoimpl.MessageState       `protogen:"open.v1"`
 	State   GetReservationResponse_State `protobuf:"varint,1,opt,name=state,proto3,enum=korvane.v1.GetReservationResponse_State" json:"state,omitempty"`
@@ -2795,7 +2813,10 @@ type GetReservationResponse struct {
 	// The cycle that was open when it was locked. It is 0 until then, and for one that ended before protocol version 4.
 	SinceCycle uint64 `protobuf:"varint,5,opt,name=since_cycle,json=sinceCycle,proto3" json:"since_cycle,omitempty"`
 	// The state is unknown because the caller has used this id of its own for another request, such as one that takes back a reservation.
-	IdUsed        bool `protobuf:"varint,6,opt,name=id_used,json=idUsed,proto3" json:"id_used,omitempty"`
+	IdUsed bool `protobuf:"varint,6,opt,name=id_used,json=idUsed,proto3" json:"id_used,omitempty"`
+	// What parts have drawn and released. The state and the verdict are those of the rest of the request's amount.
+	PartsDrawn    uint64 `protobuf:"varint,7,opt,name=parts_drawn,json=partsDrawn,proto3" json:"parts_drawn,omitempty"`
+	PartsReleased uint64 `protobuf:"varint,8,opt,name=parts_released,json=partsReleased,proto3" json:"parts_released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2870,6 +2891,20 @@ func (x *GetReservationResponse) GetIdUsed() bool {
 		return x.IdUsed
 	}
 	return false
+}
+
+func (x *GetReservationResponse) GetPartsDrawn() uint64 {
+	if x != nil {
+		return x.PartsDrawn
+	}
+	return 0
+}
+
+func (x *GetReservationResponse) GetPartsReleased() uint64 {
+	if x != nil {
+		return x.PartsReleased
+	}
+	return 0
 }
 
 // Reservations are listed in the order in which their makers became members, and then by id.
@@ -3004,7 +3039,8 @@ type OpenReservation struct {
 	Id          string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Beneficiary string                 `protobuf:"bytes,3,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
 	Asset       string                 `protobuf:"bytes,4,opt,name=asset,proto3" json:"asset,omitempty"`
-	Amount      uint64                 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// What is left, after any parts.
+	Amount uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	// It is a guarantee, and not margin.
 	Guarantee bool `protobuf:"varint,6,opt,name=guarantee,proto3" json:"guarantee,omitempty"`
 	// The cycle that was open when it was locked.
@@ -4728,7 +4764,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04legs\x18\x04 \x01(\x04R\x04legs\x12-\n" +
 	"\averdict\x18\x05 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x14\n" +
 	"\x05cause\x18\x06 \x01(\tR\x05cause\x123\n" +
-	"\vcertificate\x18\a \x01(\v2\x11.korvane.v1.ProofR\vcertificate\"\xfb\x02\n" +
+	"\vcertificate\x18\a \x01(\v2\x11.korvane.v1.ProofR\vcertificate\"\xab\x03\n" +
 	"\x12ReservationRequest\x12=\n" +
 	"\x06action\x18\x01 \x01(\x0e2%.korvane.v1.ReservationRequest.ActionR\x06action\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -4737,13 +4773,15 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x05asset\x18\x05 \x01(\tR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x06 \x01(\x04R\x06amount\x12 \n" +
 	"\vreservation\x18\a \x01(\tR\vreservation\x12\x1c\n" +
-	"\tsignature\x18\b \x01(\fR\tsignature\"n\n" +
+	"\tsignature\x18\b \x01(\fR\tsignature\"\x9d\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_MARGIN\x10\x01\x12\x14\n" +
 	"\x10ACTION_GUARANTEE\x10\x02\x12\x0f\n" +
 	"\vACTION_DRAW\x10\x03\x12\x12\n" +
-	"\x0eACTION_RELEASE\x10\x04\"r\n" +
+	"\x0eACTION_RELEASE\x10\x04\x12\x14\n" +
+	"\x10ACTION_DRAW_PART\x10\x05\x12\x17\n" +
+	"\x13ACTION_RELEASE_PART\x10\x06\"r\n" +
 	"\x0eReserveRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12:\n" +
 	"\brequests\x18\x02 \x03(\v2\x1e.korvane.v1.ReservationRequestR\brequests\"?\n" +
@@ -4751,11 +4789,12 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x12.korvane.v1.ResultR\aresults\"Q\n" +
 	"\x06Result\x12-\n" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"e\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"y\n" +
 	"\x15GetReservationRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xd1\x03\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\tR\x04part\"\x99\x04\n" +
 	"\x16GetReservationResponse\x12>\n" +
 	"\x05state\x18\x01 \x01(\x0e2(.korvane.v1.GetReservationResponse.StateR\x05state\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.korvane.v1.ReservationRequestR\arequest\x12-\n" +
@@ -4763,7 +4802,10 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\vcertificate\x18\x04 \x01(\v2\x11.korvane.v1.ProofR\vcertificate\x12\x1f\n" +
 	"\vsince_cycle\x18\x05 \x01(\x04R\n" +
 	"sinceCycle\x12\x17\n" +
-	"\aid_used\x18\x06 \x01(\bR\x06idUsed\"\x9e\x01\n" +
+	"\aid_used\x18\x06 \x01(\bR\x06idUsed\x12\x1f\n" +
+	"\vparts_drawn\x18\a \x01(\x04R\n" +
+	"partsDrawn\x12%\n" +
+	"\x0eparts_released\x18\b \x01(\x04R\rpartsReleased\"\x9e\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +

@@ -20,6 +20,10 @@ func (l *Ledger) permits(steps []protocol.Step) bool {
 		switch step := step.(type) {
 		case protocol.Amendment:
 			net, err = net.Amend(step)
+		case protocol.Split:
+			if !net.SplitsReservations() {
+				return false
+			}
 		case protocol.Stage:
 			stages = true
 		case protocol.Lock:

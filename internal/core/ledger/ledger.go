@@ -183,6 +183,9 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 			result, asked.short = l.lock(step)
 		case protocol.Reserve:
 			result = l.reserveAgain(&step.Request)
+		case protocol.Split:
+			l.split(step)
+			continue
 		case protocol.Certificate:
 			before := l.pending
 			result = protocol.Result{Digest: step.Digest, Outcome: l.obey(step)}
@@ -237,6 +240,20 @@ func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
 		l.notePledge(Pledge, r, r.amount)
 	}
 	return result
+}
+
+// split sets a part of a reservation apart for its own certificate. Both stay locked, and keep the reservation's id and parties.
+func (l *Ledger) split(s protocol.Split) {
+	digest := l.net.ReservationDigest(&s.Request)
+	rest, held := l.reservations[s.Reservation]
+	if _, again := l.reservations[digest]; again || !held || s.Request.Amount == 0 || s.Request.Amount >= uint64(rest.amount) {
+		return
+	}
+	part := rest
+	part.amount = int64(s.Request.Amount)
+	rest.amount -= part.amount
+	l.reservations[s.Reservation] = rest
+	l.reservations[digest] = part
 }
 
 // obey applies a certificate. It is the only way in which anything is unlocked.

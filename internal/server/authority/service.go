@@ -157,8 +157,11 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	var r reservation.Reservation
 	at := s.viewReservations(func(c *council.Council) {
 		r = c.Reservations().Reservation(request.Member, request.Id)
+		if request.Part != "" {
+			r = c.Reservations().Part(r, request.Part)
+		}
 		if c.Withholds(r.Instruction) { // Its certificate travels with a lock that is still being netted, or waits behind other releases.
-			r = reservation.Reservation{Stage: reservation.Held, Request: r.Request, Since: r.Since}
+			r = reservation.Reservation{Stage: reservation.Held, Request: r.Request, Since: r.Since, Parts: r.Parts}
 		}
 	})
 	if err := apiserver.AnswerFrom(ctx, at); err != nil {
@@ -170,6 +173,7 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	certificate := protocol.Certificate{Digest: s.node.Net().ReservationDigest(&r.Request), Verdict: r.Verdict}
 	return &pb.GetReservationResponse{
 		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request), SinceCycle: r.Since,
+		PartsDrawn: r.Parts.Drawn, PartsReleased: r.Parts.Released,
 		Verdict: pb.Verdict(r.Verdict), Certificate: s.certifier.prove(ctx, s.node.Net().FirmNamed(request.Pass.Member), r.Instruction, certificate),
 	}, nil
 }

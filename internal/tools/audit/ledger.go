@@ -237,9 +237,13 @@ func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte) error
 		}
 	}
 	net := l.Network()
-	for _, item := range instruction {
+	for i, item := range instruction {
 		step, _ := wire.Parse(item, protocol.ReadStep)
 		switch step := step.(type) {
+		case protocol.Split:
+			if err := l.split(step, instruction[i+1:]); err != nil {
+				return err
+			}
 		case protocol.Stage:
 			l.staged.stage(step.Part)
 		case protocol.Lock:

@@ -56,6 +56,12 @@ func (g *Gateway) readTransfer(o protocol.Transaction, used bool) sender {
 }
 
 func (g *Gateway) planReservation(f *form, reference string, action protocol.Action, r *gw.Reservation) plan {
+	f.require(!r.Part || !action.Reserves(), "part", "is only for a draw or a release")
+	if r.Part && action == protocol.Draw {
+		action = protocol.DrawPart
+	} else if r.Part {
+		action = protocol.ReleasePart
+	}
 	q := protocol.Request{Action: action, ID: reference, Member: r.Member, Beneficiary: r.Beneficiary, Asset: r.Asset, Amount: f.amount(r.Asset, r.Amount), Reservation: r.Id}
 	signer, field := &q.Beneficiary, "beneficiary"
 	if action.Reserves() {
@@ -84,20 +90,24 @@ func (g *Gateway) request(unsigned protocol.Request) sender {
 	}
 }
 
-// readRequest goes by the reservation, which does not tell the id of the draw or the release that ended it.
+// readRequest goes by the reservation, which does not tell the id of the draw or the release that ended it. A part is told apart.
 func (g *Gateway) readRequest(q protocol.Request) sender {
 	return func(ctx context.Context, _ *store.Entry) *gw.Result {
-		r, err := g.firm.Reservation(ctx, q.Member, cmp.Or(q.Reservation, q.ID))
+		part := ""
+		if q.Action.TakesPart() {
+			part = q.ID
+		}
+		r, err := g.firm.ReservationPart(ctx, q.Member, cmp.Or(q.Reservation, q.ID), part)
 		r.Request.Signature = q.Signature
 		switch {
 		case err != nil:
 			return ofError(err)
-		case !q.Action.Reserves() && r.Verdict != 0:
+		case !q.Action.Reserves() && r.Request.Action.Reserves() && r.Verdict != 0:
 			return notDecided("The reservation has ended, perhaps by this instruction: approve, decline or cancel it to learn that.")
 		case r.Request != q || r.State == client.Refused:
 			return nil
-		case r.State == client.Locking:
-			return notDecided("A reservation with its id awaits the ledger.")
+		case r.State == client.Locking, q.Action.TakesPart() && r.State != client.Drawn && r.State != client.Released:
+			return notDecided("A request with its id awaits the ledger.")
 		}
 		return &gw.Result{Outcome: saved}
 	}

@@ -773,9 +773,12 @@ type Reservation struct {
 	// In whose favour it is. A draw and a release are the beneficiary's, and need not say.
 	Beneficiary string `protobuf:"bytes,2,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
 	Asset       string `protobuf:"bytes,3,opt,name=asset,proto3" json:"asset,omitempty"`
-	Amount      string `protobuf:"bytes,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// In a list it is what is left. So it must be in a draw or a release, unless that is a part.
+	Amount string `protobuf:"bytes,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// In a draw or a release, the reference under which it was made.
-	Id            string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	// Has a draw or a release take only the amount, and leave any rest reserved.
+	Part          bool `protobuf:"varint,6,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +846,13 @@ func (x *Reservation) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *Reservation) GetPart() bool {
+	if x != nil {
+		return x.Part
+	}
+	return false
 }
 
 type Result struct {
@@ -4634,13 +4644,14 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\tR\x06amount\"\x85\x01\n" +
+	"\x06amount\x18\x03 \x01(\tR\x06amount\"\x99\x01\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vbeneficiary\x18\x02 \x01(\tR\vbeneficiary\x12\x14\n" +
 	"\x05asset\x18\x03 \x01(\tR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\tR\x06amount\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\tR\x02id\"\xbf\x01\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\x12\x12\n" +
+	"\x04part\x18\x06 \x01(\bR\x04part\"\xbf\x01\n" +
 	"\x06Result\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x16\n" +

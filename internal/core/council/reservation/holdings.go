@@ -15,7 +15,8 @@ import (
 type Holding struct {
 	ID      string
 	Account protocol.Account
-	Amount  uint64
+	// Amount is what is left, after any parts.
+	Amount uint64
 	// Since is the cycle that was open when it was locked.
 	Since       uint64
 	Beneficiary protocol.Member
@@ -33,6 +34,8 @@ type holdings struct {
 	// byParty has those that concern each member, by the member who made them, in the order of their ids.
 	byParty map[protocol.Member]map[protocol.Member][]*Holding
 	cash    uint64 // their sum, which only a corrupt ledger can make wrap around
+	// taken has only those of which a part has been taken.
+	taken map[protocol.Hash]Taken
 }
 
 func (hs *holdings) place(digest protocol.Hash) (prefix uint16, at int, found bool) {
@@ -110,7 +113,7 @@ func (hs *holdings) encode() (parts [][]byte) {
 		for _, h := range hs.byDigest[prefix] {
 			b = wire.AppendUint(append(wire.AppendBytes(append(b, h.digest[:]...), h.ID), byte(h.Action)), h.Account)
 			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.Beneficiary), h.Amount), h.Since)
-			b = wire.AppendBool(b, h.Ending)
+			b = hs.appendState(b, h)
 		}
 		if len(b) > partSize {
 			parts = append(parts, slices.Clone(b))
@@ -125,15 +128,16 @@ func readHoldings(r *wire.Reader) (hs holdings) {
 	for range r.Count(39) {
 		digest := r.Hash()
 		r.Require(bytes.Compare(last[:], digest[:]) < 0)
-		hs.add(digest, &Holding{
+		h := &Holding{
 			ID:          r.Text(),
 			Action:      protocol.Action(r.Byte()),
 			Account:     protocol.Account(r.Uint()),
 			Beneficiary: protocol.Member(r.Uint32()),
 			Amount:      r.Uint(),
 			Since:       r.Uint(),
-			Ending:      r.Bool(),
-		})
+		}
+		hs.readState(r, digest, h)
+		hs.add(digest, h)
 		last = digest
 	}
 	return hs

@@ -83,8 +83,11 @@ func (d Desk) Postponed(q *protocol.Request) bool {
 		return false
 	}
 	signer, isMember := d.net().Member(q.Signer())
-	return isMember && d.usage[d.net().Firm(signer)] >= protocol.RequestQuota && (q.Action.Reserves() || d.refusal(q) != protocol.OK)
+	return isMember && d.usage[d.net().Firm(signer)] >= protocol.RequestQuota && (countsAlways(q) || d.refusal(q) != protocol.OK)
 }
+
+// countsAlways reports whether a request counts against its signer's quota even if it succeeds. A reservation can end only once, but have any number of parts.
+func countsAlways(q *protocol.Request) bool { return q.Action.Reserves() || q.Action.TakesPart() }
 
 // request takes a new request that is good in itself. Of a draw and a release, whichever is first in the log stands.
 func (d Desk) request(q *protocol.Request) {
@@ -93,7 +96,7 @@ func (d Desk) request(q *protocol.Request) {
 		return
 	}
 	reason := d.refusal(q)
-	if q.Action.Reserves() || reason != protocol.OK {
+	if countsAlways(q) || reason != protocol.OK {
 		signer, _ := d.net().Member(q.Signer())
 		d.usage.Add(d.net().Firm(signer), 1)
 	}
@@ -107,12 +110,13 @@ func (d Desk) request(q *protocol.Request) {
 		s.ExpectMove(d.accountOf(q), -int64(q.Amount))
 		d.await(&openRequest{request: *q, digest: d.net().ReservationDigest(q), configVersion: d.net().ConfigVersion, behind: s.LastVerdict})
 	default:
-		made, verdict := d.Reservation(q.Member, q.Reservation).Request, protocol.Abort
-		if q.Action == protocol.Draw {
-			verdict = protocol.Commit
+		r := d.Reservation(q.Member, q.Reservation)
+		digest := d.net().ReservationDigest(&r.Request)
+		if q.Amount < r.Left() {
+			digest = d.certifyPart(digest, q)
+		} else {
+			d.certify(digest, q.Action.Verdict())
 		}
-		digest := d.net().ReservationDigest(&made)
-		d.certify(digest, verdict)
 		d.await(&openRequest{request: *q, digest: digest})
 	}
 }
@@ -134,13 +138,15 @@ func (d Desk) refusal(q *protocol.Request) protocol.Reason {
 	}
 	r := d.Reservation(q.Member, q.Reservation)
 	made := &r.Request
-	switch differs := made.Asset != q.Asset || made.Amount != q.Amount; {
+	switch differs := made.Asset != q.Asset || !q.Action.TakesPart() && r.Left() != q.Amount; {
 	case r.Stage == Unknown, made.Beneficiary != q.Beneficiary, differs && !d.net().TellsWhenReservationsDiffer():
 		return protocol.UnknownReservation // Only its beneficiary, who has signed this, may learn that there is one.
 	case differs:
 		return protocol.ReservationDiffers
 	case r.Stage != Held:
 		return protocol.NotHeld
+	case q.Amount > r.Left():
+		return protocol.MoreThanHeld
 	}
 	return protocol.OK
 }
@@ -154,7 +160,7 @@ func (d Desk) barsRequest(q *protocol.Request) protocol.Reason {
 	switch {
 	case q.Action.Reserves():
 		return d.net().Bars(member, beneficiary, asset)
-	case q.Action == protocol.Draw && d.net().Suspended(beneficiary):
+	case q.Action.Verdict() == protocol.Commit && d.net().Suspended(beneficiary):
 		return protocol.MemberSuspended
 	}
 	return protocol.OK
@@ -175,16 +181,26 @@ func (d Desk) end(digest protocol.Hash, verdict protocol.Verdict, instruction ui
 	h.Ending = true
 	d.held.add(digest, &h)
 	key := requestKey{signer: d.net().MemberName(h.Account.Member()), id: h.ID}
+	d.records.Put(key.record(keyEnding), d.held.taken[digest].appendIfAny(d.ending(&h, verdict, instruction)))
+	return h.credit(verdict, h.Amount)
+}
+
+// ending begins the record of a certificate on a reservation, or on a part of it.
+func (d Desk) ending(h *Holding, verdict protocol.Verdict, instruction uint64) []byte {
 	ending := link.InstructionSlot(h.Account.Asset().Ledger(), instruction).Append([]byte{byte(verdict)})
 	if d.net().DatesReservations() {
 		ending = wire.AppendUint(ending, h.Since)
 	}
-	d.records.Put(key.record(keyEnding), ending)
+	return ending
+}
+
+// credit returns what a verdict on some of the reservation adds to the funds of its beneficiary or its maker.
+func (h *Holding) credit(verdict protocol.Verdict, amount uint64) protocol.Leg {
 	receiver := h.Account
 	if verdict == protocol.Commit {
 		receiver = protocol.AccountOf(h.Beneficiary, h.Account.Asset())
 	}
-	return protocol.Leg{Account: receiver, Amount: int64(h.Amount)}
+	return protocol.Leg{Account: receiver, Amount: int64(amount)}
 }
 
 func (s line) addCertificate(digest protocol.Hash, verdict protocol.Verdict, credit protocol.Leg) {
@@ -230,6 +246,7 @@ func (d Desk) await(o *openRequest) {
 func (d Desk) Hear(ledger protocol.Group, result protocol.Result) {
 	if h := d.held.find(result.Digest); h != nil && h.Ending && h.Account.Asset().Ledger() == ledger {
 		d.held.remove(result.Digest)
+		delete(d.held.taken, result.Digest)
 	}
 	o := d.awaiting[result.Digest]
 	if o == nil || o.blocked || d.ledgerOf(&o.request) != ledger {
@@ -333,7 +350,12 @@ type Reservation struct {
 	Since uint64
 	// IDUsed says that the stage is Unknown because another kind of request has the id.
 	IDUsed bool
+	// Parts is what has been taken under certificates of its own.
+	Parts Taken
 }
+
+// Left returns what is still reserved, or what was when the reservation got its verdict.
+func (r *Reservation) Left() uint64 { return r.Request.Amount - r.Parts.Drawn - r.Parts.Released }
 
 // Reservation describes the reservation that a member made under an id.
 func (d Desk) Reservation(member, id string) Reservation {
@@ -349,21 +371,26 @@ func (d Desk) Reservation(member, id string) Reservation {
 	}
 	r, ended := machine.Lookup(d.records, key.record(keyEnding), readEnding)
 	r.Request = a.request
+	r.Stage = Held
 	held := d.held.find(d.net().ReservationDigest(&a.request))
 	if held != nil {
 		r.Since = held.Since
+		r.Parts = d.held.taken[held.digest]
 	}
-	switch {
-	case !ended:
-		r.Stage = Held
-	case held != nil:
-		r.Stage = Ending
-	case r.Verdict == protocol.Commit:
-		r.Stage = Drawn
-	default:
-		r.Stage = Released
+	if ended {
+		r.Stage = stageAfter(r.Verdict, held != nil)
 	}
 	return r
+}
+
+func stageAfter(verdict protocol.Verdict, awaitsReceipt bool) Stage {
+	switch {
+	case awaitsReceipt:
+		return Ending
+	case verdict == protocol.Commit:
+		return Drawn
+	}
+	return Released
 }
 
 func readEnding(r *wire.Reader) Reservation {
@@ -373,6 +400,9 @@ func readEnding(r *wire.Reader) Reservation {
 	}
 	if r.Len() > 0 {
 		ended.Since = r.Uint()
+	}
+	if r.Len() > 0 {
+		ended.Parts = readTaken(r)
 	}
 	return ended
 }

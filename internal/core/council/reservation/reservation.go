@@ -3,7 +3,8 @@
 // A reservation is a small proposal in a ledger's stream, with no deadline. Its
 // digest is that of the member's signed request. A commit certificate draws it, and an
 // abort certificate releases it. Only its beneficiary can ask for either, but a
-// motion of five operators can also have it released.
+// motion of five operators can also have it released. The beneficiary can also take
+// parts, each under a certificate of its own, while the rest keeps its digest.
 package reservation
 
 import (
@@ -15,7 +16,7 @@ import (
 
 // The first byte of each kind of record. The council's other packages have other bytes.
 const (
-	keyEnding  = 'e' // a reservation: its certificate, and from version 4 the cycle in which it was locked
+	keyEnding  = 'e' // a reservation or a part: its certificate, from version 4 the cycle in which it was locked, and what parts had taken
 	keyRequest = 'q' // a signer and an id: the request, and its answer
 )
 

@@ -51,8 +51,8 @@ const kinds = {
   transfer: (t, info) => `Transfer ${goods(t, info)} to ${t.to}`,
   margin: (r, info) => `Reserve ${goods(r, info)} as margin for ${r.beneficiary}`,
   guarantee: (r, info) => `Reserve ${goods(r, info)} as a guarantee for ${r.beneficiary}`,
-  draw: (r, info) => `Draw ${goods(r, info)} that ${r.member} reserved as ${r.id}`,
-  releaseReservation: (r, info) => `Give up ${goods(r, info)} that ${r.member} reserved as ${r.id}`,
+  draw: (r, info) => `Draw ${goods(r, info)} ${r.part ? "of what" : "that"} ${r.member} reserved as ${r.id}`,
+  releaseReservation: (r, info) => `Give up ${goods(r, info)} ${r.part ? "of what" : "that"} ${r.member} reserved as ${r.id}`,
 };
 
 // A kind with no words of its own is shown whole.
