@@ -140,7 +140,7 @@ func requestSamples() []sample[Request] {
 		{"guarantee", by(home, "alice", func(q q) { q.Action, q.Asset = Guarantee, bond }), OK},
 		{"draw", by(home, "bob", ending(Draw)), OK},
 		{"release", by(home, "bob", ending(Release)), OK},
-		{"no such action", by(home, "alice", func(q q) { q.Action = 5 }), Malformed},
+		{"no such action", by(home, "alice", func(q q) { q.Action = ReleasePart + 1 }), Malformed},
 		{"margin that names a reservation", by(home, "alice", ending(Margin)), Malformed},
 		{"no id", by(home, "alice", func(q q) { q.ID = "" }), BadID},
 		{"draw that names none", by(home, "bob", func(q q) { q.Action = Draw }), BadID},

@@ -547,3 +547,6 @@ A further model, which had written none of them, read the last changes:
 | `ACopyThatActsLocksTheOther` is `ACopyActsBesideTheOther`, and the independent check wants `saved` after a restore | Promise Q3 has changed. The check's books still show whether anything is paid twice. |
 | `TestAnUnlockClosesWhatWasOpen` gives its last open instruction while the council is away | A folder now hears from the council before it records anything, and a locked one records nothing. |
 | `TestCallsThatComeTogetherShareASeal` waits for the calls to queue, and not to be on the disk | A transaction now stays open for its seal. The limit of two seals is the same. |
+| `TestCheckRequests` takes 7 for its unknown action | It took 5, which now draws a part. |
+| `TestEveryCallNeedsItsOwnRight` lists `AcceptRedemption` | It takes any call that it does not list for a read. |
+| The independent judge holds a reservation's end, list and movements to what its parts have left | It went by the amount that was reserved, which is the same for one without parts. |

@@ -313,6 +313,7 @@ func (r *run) startWriters(ctx context.Context) {
 		r.every(ctx, &r.writers, fmt.Sprint("cash", i), r.paced(50*ms), func(dice *rand.Rand) { r.move(dice, cash, 12_000) })
 		r.every(ctx, &r.writers, fmt.Sprint("margin", i), r.paced(60*ms), r.margin)
 	}
+	r.every(ctx, &r.writers, "parts", time.Second, r.adjustMargin)
 	for i := range 2 {
 		r.every(ctx, &r.writers, fmt.Sprint("wards", i), 60*ms, r.dabble)
 	}
@@ -556,8 +557,6 @@ func (r *run) margin(dice *rand.Rand) {
 		if slices.Contains(rich, member) {
 			return // This one is held to the end.
 		}
-	case 7, 8:
-		q = r.takeParts(q, twist == 7)
 	}
 	sleep(r.ctx, hold)
 	r.drawOrRelease(q)

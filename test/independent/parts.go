@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -20,12 +21,17 @@ func isDraw(q *pb.ReservationRequest) bool {
 	return q.Action == pb.ReservationRequest_ACTION_DRAW || q.Action == drawPart
 }
 
+// adjustMargin takes parts of a new reservation, on an account that cycles want too, and then ends it.
+func (r *run) adjustMargin(dice *rand.Rand) {
+	q := r.reservation(dice, pick(dice, slices.Concat(thin[:1], rich[:4])), pick(dice, []string{cash, securities[0]}), 16+dice.Uint64N(40))
+	if toTheEnd := dice.IntN(2) == 0; r.latestVersion() >= 4 && r.request(q) {
+		r.drawOrRelease(r.takeParts(q, toTheEnd))
+	}
+}
+
 // takeParts races two parts of which only one fits, takes another, and perhaps the rest as a part too. It returns the terms of what is left.
 // The parts of one reservation differ in their amounts, so that a statement's movements can be told apart.
 func (r *run) takeParts(q *pb.ReservationRequest, toTheEnd bool) *pb.ReservationRequest {
-	if q.Amount < 16 || r.latestVersion() < 4 {
-		return q
-	}
 	rest := proto.CloneOf(q)
 	take := func(action pb.ReservationRequest_Action, amount uint64) (took uint64) {
 		terms := proto.CloneOf(q)

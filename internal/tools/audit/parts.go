@@ -14,7 +14,8 @@ func (l *ledgerAudit) split(s protocol.Split, following [][]byte) error {
 	if !q.Action.TakesPart() || net.CheckRequestTerms(q) != protocol.OK || !signed(net, q) {
 		return fmt.Errorf("five authorities asked for the part %q, which %q did not sign", q.ID, q.Beneficiary)
 	}
-	amount, from, to := int64(q.Amount), l.account(q.Member, q.Asset), l.account(q.Beneficiary, q.Asset)
+	amount := int64(q.Amount)
+	from, to := l.account(q.Member, q.Asset), l.account(q.Beneficiary, q.Asset)
 	switch asked := (protocol.Certificate{Digest: digest, Verdict: q.Action.Verdict()}); {
 	case whole.cycle != 0 || len(whole.legs) != 2 || whole.legs[0].Account != from || whole.legs[1].Account != to:
 		return fmt.Errorf("the part %q is taken from what %q has not reserved for %q", q.ID, q.Member, q.Beneficiary)
