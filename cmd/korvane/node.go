@@ -22,6 +22,7 @@ with 78 when its seat has gone to other keys.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			spareMemory()
 			keepWithinHost()
+			keepThreadsSpare()
 			err := process.Run(command.Context())
 			if err != nil && process.JSON {
 				process.NewLog().Error("stopped", "err", err)

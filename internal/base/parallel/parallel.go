@@ -2,7 +2,6 @@
 package parallel
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -22,7 +21,7 @@ func Each(n int, work func(i int)) {
 			calls.Done()
 		}
 	}
-	for range min(n, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(n, Cores()) - 1 {
 		go take()
 	}
 	take()

@@ -1,12 +1,12 @@
 package apiserver
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
@@ -25,7 +25,7 @@ type Scheduler struct {
 
 // NewScheduler returns the scheduler of a node that has yet to run.
 func NewScheduler(n *replica.Node) *Scheduler {
-	s := newScheduler(n, runtime.GOMAXPROCS(0))
+	s := newScheduler(n, parallel.Cores())
 	if n != nil {
 		s.processor.firmOf = func(caller string) string { return n.Net().FirmNamed(caller) }
 	}

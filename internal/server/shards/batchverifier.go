@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
@@ -63,7 +63,7 @@ func (set *Set) verifyBatches() {
 	n := set.node
 	part := float64(len(n.Config.Shards)) / float64(len(set.batchers))
 	unwell := func(id protocol.NodeID) bool { return !n.Links.Alive(int(id)) || n.Lateness.Slow(id) }
-	spares := newSpares(n.ID, runtime.GOMAXPROCS(0), func() bool {
+	spares := newSpares(n.ID, parallel.Cores(), func() bool {
 		return api.UntilRush(n.Net(), n.Now()) > 0 && !slices.ContainsFunc(n.Peers(protocol.Council), unwell)
 	})
 	var batchVerifiers [protocol.Authorities]*batchVerifier
