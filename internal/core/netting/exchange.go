@@ -82,6 +82,7 @@ func (r *waitingRoom) exchange() {
 			r.nameTheUnfair(findings)
 		}
 	}
+	passedOver = r.nameUnseen(passedOver)
 	r.nameTheUnfair(r.examineAll(passedOver, func(x *examiner, index uint32) { x.examine(r.queues.at(index)) }))
 	if len(passedOver) > 0 {
 		r.honourClaims(true)
@@ -152,6 +153,17 @@ func (r *waitingRoom) examineAll(queues []uint32, visit func(x *examiner, index 
 		r.steps += found.work
 	}
 	return findings
+}
+
+// nameUnseen names the members of some accounts that were passed over, if the book is too large for a last look at those. It returns the accounts that get one.
+func (r *waitingRoom) nameUnseen(passedOver []uint32) []uint32 {
+	if !r.paced() || r.size <= pacedLastLook {
+		return passedOver
+	}
+	for _, index := range passedOver {
+		r.spent[r.withNumber(r.queues.at(index).account).member] = true
+	}
+	return nil
 }
 
 // nameTheUnfair takes the findings of some accounts' last turn.

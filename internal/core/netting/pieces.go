@@ -52,6 +52,9 @@ func (r *waitingRoom) honourClaims(tooLate bool) (honoured bool) {
 	var claimant entry
 	for _, position := range claims {
 		r.heedStop()
+		if seller := r.Terms(int(position)).Seller; r.paced() && r.spent[seller] && (tooLate || p.spare == 0 && !p.hasSteps(uint32(seller))) {
+			continue
+		}
 		r.load(position, &claimant)
 		displaced := p.displacedBy(&claimant)
 		switch {
@@ -160,11 +163,15 @@ func (p *claimPass) newestDebit(account uint32, claimant *entry) (position uint3
 	return 0, false
 }
 
+func (p *claimPass) hasSteps(seller uint32) bool {
+	return p.used[seller] < leastClaimSteps+p.within(claimShare*p.signed[seller], pacedClaimSteps*p.signed[seller]/int64(p.length))
+}
+
 // spend takes a step for a seller's claim, and reports whether there was one.
 func (p *claimPass) spend(seller uint32) bool {
 	p.steps++
 	switch {
-	case p.used[seller] < leastClaimSteps+p.within(claimShare*p.signed[seller], pacedClaimSteps*p.signed[seller]/int64(p.length)):
+	case p.hasSteps(seller):
 		p.used[seller]++
 	case p.spare > 0:
 		p.spare--

@@ -57,6 +57,8 @@ const (
 	// pacedOwnSteps is divided among the accounts for when the shared steps have run out. pacedReserve is for members to draw on after that.
 	pacedOwnSteps = 1 << 26
 	pacedReserve  = 1 << 27
+	// In a book of over pacedLastLook, a member whose account has spent its steps is named without a look at whether it is still owed an exchange.
+	pacedLastLook = 1 << 22
 	// pacedClaimSteps is divided among the sellers in each pass through the claims. No pass honours any once all have taken four times as many.
 	pacedClaimSteps = 1 << 21
 	// pacedWaits is the most that one member has of Limits.Waits.

@@ -37,7 +37,7 @@ func (m measure) near(old measure) bool {
 	return m.deliveries-old.deliveries <= old.deliveries/stalePart && max(m.lack-old.lack, old.lack-m.lack) <= old.lack/stalePart
 }
 
-// sampleVast gives a vast knot its sample, if that is small enough. Otherwise the knot is left as it was.
+// sampleVast gives a vast knot its sample, if that is small enough.
 func (f *fitting) sampleVast(k *knot) {
 	security := &f.assets[k.id]
 	s := sampler{fitting: f, security: security, sellers: make([]sampled, len(security.accounts)), levels: make([]int64, len(security.accounts))}
@@ -52,7 +52,7 @@ func (f *fitting) sampleVast(k *knot) {
 		}
 	}
 	if !s.draw(min(security.deliveries, mostKnotRows) / samplePart) {
-		delete(f.measures, k.id)
+		f.measures[k.id] = k.measure // It is untied whole.
 		return
 	}
 	k.sampled = true

@@ -155,10 +155,11 @@ func (d *draft) exchangeWhereChanged() {
 		}
 		followUp()
 	}
-	last := slices.AppendSeq(slices.Clone(d.passedOver), maps.Keys(doubtful))
+	passedOver := d.nameUnseen(d.passedOver)
+	last := slices.AppendSeq(slices.Clone(passedOver), maps.Keys(doubtful))
 	slices.Sort(last)
 	d.nameTheUnfair(d.examineAndWatch(last, func(x *examiner, index uint32) { x.examine(d.queues.at(index)) }))
-	if len(d.passedOver) > 0 {
+	if len(passedOver) > 0 {
 		d.honourClaims(true)
 	}
 }

@@ -37,6 +37,9 @@ func (s *solver) chooseByPrices(p *problem, request Request) (leastLost Sum) {
 	rival := s.rival()
 	bound, mended := rival.searchByPrices(p, request.Bounded)
 	s.meter = rival.meter
+	if !mended && chosen && s.prompt && s.steps() >= s.limit {
+		return greater(leastLost, bound) // There are no steps left to do better than the quick search did.
+	}
 	if !mended {
 		rival = s.rival()
 		// The priced search has had its steps from the deep search's share.
