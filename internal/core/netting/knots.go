@@ -110,8 +110,7 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 			if d.Out {
 				f.leaveOut(&e)
 			} else {
-				f.putBack(&e)
-				f.aside.remove(d.Position)
+				f.keep(&e)
 			}
 		}
 	}

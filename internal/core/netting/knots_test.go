@@ -99,6 +99,7 @@ func TestOpenRingsSettleNoLess(t *testing.T) {
 	}
 }
 
+// The half point is of the rings' own value, and is beside the better of two searches: of the whole book, and of the rings alone.
 func TestOpenRingsInAnOrdinaryMarketTakeFewStepsAndLoseUnderHalfAPointMore(t *testing.T) {
 	m := ringMarket(rand.New(rand.NewPCG(1, 0)), 3, 20_000, 200, 8, 10, 1e8)
 	rings := m.open(DefaultLimits())
@@ -112,10 +113,12 @@ func TestOpenRingsInAnOrdinaryMarketTakeFewStepsAndLoseUnderHalfAPointMore(t *te
 		limits := DefaultLimits()
 		limits.Small = small
 		book := m.open(limits)
-		now := book.Fit(deepRequest(m, true))
+		before, now := book.Fit(deepRequest(m, false)), book.Fit(deepRequest(m, true))
 		m.checkFair(t, book, now)
-		if now.Steps > searched.Steps/3 || searched.Lost.Plus(book.Value().Capped()/200).Less(now.Lost) || len(now.Spenders) > 0 || now.Unsearched {
-			t.Errorf("version 4 loses %v in %d steps, and the search of the rings alone %v in %d", now.Lost, now.Steps, searched.Lost, searched.Steps)
+		least := min(before.Lost.Capped(), searched.Lost.Capped())
+		if now.Steps > before.Steps/4 || now.Steps > searched.Steps/3 || now.Lost.Capped() > least+rings.Value().Capped()/200 || len(now.Spenders) > 0 || now.Unsearched {
+			t.Errorf("version 4 loses %v in %d steps, version 3 %v in %d, and its search of the rings alone %v in %d",
+				now.Lost, now.Steps, before.Lost, before.Steps, searched.Lost, searched.Steps)
 		}
 	}
 }

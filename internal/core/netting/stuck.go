@@ -71,12 +71,29 @@ func (f *fitting) trim(id protocol.Asset, short []uint32) {
 		levels[index].Securities = f.standings[security.numberAt(index)].level.Capped()
 		levels[index].Cash = f.standings[security.accounts[index].member].level.Capped()
 	}
-	kept := slices.DeleteFunc(f.deliveriesIn(id), func(d unwind.Delivery) bool { return f.out.has(d.Position) })
-	positions, steps := unwind.Trim(kept, levels, short)
+	deliveries := f.deliveriesIn(id)
+	for i := range deliveries {
+		deliveries[i].Out = f.out.has(deliveries[i].Position)
+	}
+	deliveries, steps := unwind.Trim(deliveries, levels, short)
 	f.steps += steps + int64(len(levels))
 	var e entry
-	for _, position := range positions {
-		f.load(position, &e)
-		f.leaveOut(&e)
+	for _, d := range deliveries {
+		if d.Out == f.out.has(d.Position) {
+			continue
+		}
+		f.load(d.Position, &e)
+		if d.Out {
+			f.leaveOut(&e)
+		} else {
+			f.keep(&e)
+		}
 	}
+}
+
+// keep puts back a delivery of a knot, which may have been aside.
+func (f *fitting) keep(e *entry) {
+	f.putBack(e)
+	f.aside.remove(e.position)
+	f.unwound.remove(e.position)
 }

@@ -511,9 +511,25 @@ func (r *revision) claim(claimant *rival, side int) bool {
 		largeEnough = int(s.grade)
 		places = places[1:]
 	}
-	if r.partial[account] {
+	if r.partial[account] && !(needsCounterpart && r.keepsNoneFor(counterpart, account)) {
 		r.unsure = append(r.unsure, account.Member())
 		delete(r.partial, account)
+	}
+	return false
+}
+
+// keepsNoneFor reports whether a glance shows that an account of a large book keeps no debit that is also another's.
+func (r *revision) keepsNoneFor(account, other protocol.Account) bool {
+	t := r.tally
+	next := t.withNumber(t.numberOf(account)).newest
+	for range glancesPerStep {
+		if next == 0 {
+			return true
+		}
+		if !r.out.has(next-1) && debited(new(t.Terms(int(next-1))), sideOf(other)) == other {
+			return false
+		}
+		next = t.at(next - 1).older[sideOf(account)]
 	}
 	return false
 }

@@ -201,9 +201,7 @@ func (f *fitting) putBackIn(ids []protocol.Asset) {
 	})
 	for _, entries := range parts {
 		for i := range entries {
-			f.putBack(&entries[i])
-			f.aside.remove(entries[i].position)
-			f.unwound.remove(entries[i].position)
+			f.keep(&entries[i])
 		}
 		f.steps += int64(len(entries))
 	}

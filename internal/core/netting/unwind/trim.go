@@ -41,25 +41,27 @@ type trimmer struct {
 const backwards, onwards = 0, 1
 
 // Trim leaves out trails until some accounts lack no cash, or as far as it can. It makes no other account short.
-// It is given the deliveries that are kept, of which there may be 2^24, and changes the levels. It returns the positions of those that it has left out.
-func Trim(kept []Delivery, levels []Level, short []uint32) (positions []uint32, steps int64) {
+// Those trails leave securities with their first sellers, so it then puts back others. It takes up to 2^24 deliveries, and returns those in which it had a say.
+func Trim(deliveries []Delivery, levels []Level, short []uint32) (chosen []Delivery, steps int64) {
 	t := trimmer{levels: levels}
 	for i := range levels {
 		levels[i] = Level{Securities: min(levels[i].Securities, mostLevel), Cash: max(-mostLevel, min(levels[i].Cash, mostLevel))}
 	}
-	t.deliveries, _ = byQuantity(slices.DeleteFunc(kept, func(d Delivery) bool { return max(d.Quantity, d.Cash) > mostCash }))
+	t.deliveries, _ = byQuantity(slices.DeleteFunc(deliveries, func(d Delivery) bool { return max(d.Quantity, d.Cash) > mostCash }))
 	t.sides[backwards] = listBy(t.deliveries, len(levels), func(d *Delivery) uint32 { return d.To })
 	t.sides[onwards] = listBy(t.deliveries, len(levels), func(d *Delivery) uint32 { return d.From })
 	for _, account := range short {
 		// Each has a share by its own deliveries, so that none can spend another's.
 		t.mend(account, t.looks+trimShare*looksPerStep*int64(len(t.sides[backwards].of(account))+len(t.sides[onwards].of(account))))
 	}
-	for i := range t.deliveries {
-		if t.deliveries[i].Out {
-			positions = append(positions, t.deliveries[i].Position)
+	end := t.looks + looksPerStep*int64(len(deliveries))
+	for i := 0; i < len(t.deliveries) && t.looks < end; i++ {
+		if d := &t.deliveries[i]; d.Out && d.Quantity <= levels[d.From].Securities {
+			t.way = t.way[:0]
+			t.follow(uint32(i), onwards)
 		}
 	}
-	return positions, int64(len(kept)) + t.looks/looksPerStep
+	return t.deliveries, int64(len(deliveries)) + t.looks/looksPerStep
 }
 
 // A turn is a purchase and a sale, with the cash that their account gains if both are left out.
@@ -100,7 +102,8 @@ func (t *trimmer) ranked(turns []turn, lack int64) []turn {
 func (t *trimmer) take(u turn, level *Level) (taken bool) {
 	before := level.Cash
 	t.way = t.way[:0]
-	taken = t.follow(u.purchase, backwards) && (u.sale == noSale || t.follow(u.sale, onwards)) && level.Securities >= 0 && level.Cash > before
+	leaveOut := func(index uint32, direction int) bool { return !t.deliveries[index].Out && t.follow(index, direction) }
+	taken = leaveOut(u.purchase, backwards) && (u.sale == noSale || leaveOut(u.sale, onwards)) && level.Securities >= 0 && level.Cash > before
 	for i := 0; !taken && i < len(t.way); i++ {
 		t.flip(t.way[i])
 	}
@@ -167,11 +170,8 @@ func (t *trimmer) byCash(list []uint32) []uint32 {
 	return list
 }
 
-// follow leaves out a delivery, and the fewest beyond it that leave their accounts whole. If it finds none, it changes nothing.
+// follow flips a delivery, and the fewest beyond it that leave their accounts whole. If it finds none, it changes nothing.
 func (t *trimmer) follow(index uint32, direction int) bool {
-	if t.deliveries[index].Out {
-		return false
-	}
 	t.left = wayLooks
 	for length := range longestWay + 1 {
 		if t.walk(index, direction, length) {
@@ -199,8 +199,11 @@ func (t *trimmer) walk(index uint32, direction, length int) bool {
 			if t.left <= 0 {
 				break
 			}
-			change := [...]int64{backwards: 1, onwards: -1}[direction] * t.deliveries[next].Cash
-			if t.deliveries[next].Out || level.Cash+change < min(0, before.Cash) {
+			change := t.deliveries[next].Cash
+			if d.Out == (direction == onwards) {
+				change = -change
+			}
+			if t.deliveries[next].Out == d.Out || level.Cash+change < min(0, before.Cash) {
 				t.looks++
 				t.left--
 			} else if t.walk(next, direction, length-1) {

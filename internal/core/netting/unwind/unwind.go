@@ -62,11 +62,11 @@ const (
 	// looksPerStep is how many deliveries can be passed over in the time of a step.
 	looksPerStep = 16
 	// A delivery is outsized for an account if it has over a part in dealtPart of its sales, and of its purchases.
-	dealtPart = 6
+	dealtPart = 2
 )
 
 // dealerSizes says how many deliveries make an account a dealer, in one try after another. A try fails if some dealer cannot make up its amount.
-var dealerSizes = []int{12, 32, 128, math.MaxInt}
+var dealerSizes = []int{16, 48, 128, math.MaxInt}
 
 // Untie makes the choice. It takes what each account holds, and deliveries that are grouped by seller, each one's newest first.
 // No quantity may be zero. The quantities must add up to less than 2^60, and so must the holdings, and there may be 2^24 deliveries.

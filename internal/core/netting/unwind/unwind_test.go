@@ -125,3 +125,48 @@ func TestAShortIssueLosesLittleMoreThanItMust(t *testing.T) {
 		t.Errorf("a lack of %d loses %d", sold/10, lost)
 	}
 }
+
+func TestTrimmingMakesNobodyShort(t *testing.T) {
+	mended := 0
+	for seed := range uint64(200) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		accounts := 3 + dice.IntN(30)
+		deliveries, _ := auction(dice, 1+dice.IntN(200), accounts, 10, func() int64 { return 1 + dice.Int64N(4) })
+		for i := range deliveries {
+			deliveries[i].Cash = deliveries[i].Quantity * (95 + dice.Int64N(10))
+			deliveries[i].Out = dice.IntN(8) == 0
+		}
+		levels, short := make([]Level, accounts), []uint32(nil)
+		for account := range uint32(accounts) {
+			levels[account] = Level{Securities: dice.Int64N(6) * dice.Int64N(2), Cash: dice.Int64N(20)*dice.Int64N(2)*dice.Int64N(100) - 5*dice.Int64N(2)}
+			if levels[account].Cash < 0 {
+				short = append(short, account)
+			}
+		}
+		chosen, _ := Trim(slices.Clone(deliveries), slices.Clone(levels), short)
+		for _, d := range chosen {
+			if d.Out == deliveries[d.Position].Out {
+				continue
+			}
+			if !d.Out {
+				d.Quantity, d.Cash = -d.Quantity, -d.Cash
+			}
+			levels[d.From].Securities += d.Quantity
+			levels[d.From].Cash -= d.Cash
+			levels[d.To].Securities -= d.Quantity
+			levels[d.To].Cash += d.Cash
+		}
+		for account, level := range levels {
+			wasShort := slices.Contains(short, uint32(account))
+			if level.Securities < 0 || level.Cash < 0 && !wasShort {
+				t.Fatalf("seed %d: account %d is left with %+v", seed, account, level)
+			}
+			if wasShort && level.Cash >= 0 {
+				mended++
+			}
+		}
+	}
+	if mended < 400 {
+		t.Errorf("only %d accounts are mended", mended)
+	}
+}
