@@ -550,3 +550,5 @@ A further model, which had written none of them, read the last changes:
 | `TestCheckRequests` takes 7 for its unknown action | It took 5, which now draws a part. |
 | `TestEveryCallNeedsItsOwnRight` lists `AcceptRedemption` | It takes any call that it does not list for a read. |
 | The independent judge holds a reservation's end, list and movements to what its parts have left | It went by the amount that was reserved, which is the same for one without parts. |
+| `TestOneMemberCannotHaveManyCyclesIndexedAtOnce` and the tests of `exempt` are given a network | Those shares are now counted by firm. Only their setup has changed. |
+| The independent check's operators also keep a client account | It is one more item of the agenda on real processes, and in one of four simulated seeds from a million on. Earlier seeds are as they were. |

@@ -107,7 +107,7 @@ func TestAClientsAssetsStayApartFromItsFirms(t *testing.T) {
 	firm.answers("POST", "iso20022", sale("POOLED"), 422, "SAFE", "one pool")
 	m.admin(ada, "party", ada, "ADAADEF0", "70010000")
 	m.admin(ada, "party", client, "--safekeeping", "CLIENT-1")
-	firm.answers("POST", "iso20022", sale("SELL"), 200, "CMIS", client)
+	firm.answers("POST", "iso20022", sale("SELL"), 200, "CMIS", client, "<Id>CLIENT-1<")
 	other.instruct("SELL", "side", strings.NewReplacer(`"seller": "Bob"`, `"seller": "`+client+`"`).Replace(m.terms(bob, 100, "5.00", due)), "saved")
 	firm.comesTo("SELL", "carried")
 	reads("GetFunding", "", `"SELL"`, `"98"`)

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/core/council"
@@ -159,5 +160,30 @@ func TestPlacesMoveWithTheirAccount(t *testing.T) {
 	story.Want(t, "the new firm's first", book("cyd", "eve"), protocol.OK)
 	story.Want(t, "its second", book("cyd", "eve"), protocol.ObligationLimit)
 	w.Settle()
+	mustPassAudit(t, w)
+}
+
+// The audit deals the turns by its own books, so it passes only if the council has charged each account's to its firm.
+func TestAccountsTakeTurnsInTheirFirmsPortion(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) {
+		g.BookTotal = 40
+		g.Shards = 1
+	})
+	names, timing := openAccounts(w, 4), protocol.Timing{LastDay: w.Today().AddDays(1)}
+	for range 100 {
+		w.DatedTrade(timing, "bob", "cyd", "GILT", 1, 1)
+	}
+	var own []protocol.Obligation
+	for i := range 20 {
+		own = append(own, w.DatedTrade(timing, names[1+i%2], names[3+i%2], "GILT", 1, 1))
+	}
+	w.Settle()
+	for _, name := range append(names, "bob", "cyd") {
+		w.Deposit(name, "CASH", 100)
+		w.Deposit(name, "GILT", 100)
+	}
+	w.Settle()
+	settled := slices.DeleteFunc(own, func(o protocol.Obligation) bool { return w.Status(o).State != outcome.Settled })
+	story.Want(t, "the accounts' turns behind a flood, which are a fifth of half the book", len(settled), 4)
 	mustPassAudit(t, w)
 }

@@ -52,7 +52,7 @@ func (g *Gateway) statement(ctx context.Context) (*statement.Statement, iso20022
 		all, listed = tx.Parties()
 		return all
 	})
-	return &statement.Statement{Source: g.firm, Network: g.client.Network(), BICs: directory.BICs(listed)}, directory, err
+	return &statement.Statement{Source: g.firm, Network: g.client.Network(), BICs: directory.BICs(listed), Safekeeping: directory.SafekeepingIDs(listed)}, directory, err
 }
 
 // SetDefaultTolerance gives a tolerance to each buyer's sese.023 that names none. It is an amount, or "t2s". Call this before [Gateway.Serve].

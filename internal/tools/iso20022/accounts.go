@@ -15,6 +15,17 @@ const safekeepingPrefix = "SfkpgAcct/"
 // Safekeeping returns the entry by which a [Directory] says that an id is a safekeeping account.
 func Safekeeping(id string) string { return safekeepingPrefix + id }
 
+// SafekeepingIDs returns the first of those for each member that has one, given the ids in the order in which they were listed.
+func (d Directory) SafekeepingIDs(listed []string) map[string]string {
+	ids := map[string]string{}
+	for _, entry := range slices.Backward(listed) {
+		if id, marked := strings.CutPrefix(entry, safekeepingPrefix); marked {
+			ids[d[entry]] = id
+		}
+	}
+	return ids
+}
+
 var leiOrIBAN = regexp.MustCompile(`^([A-Z0-9]{18}[0-9]{2}|[A-Z]{2}[0-9]{2}[A-Z0-9]{11,30})$`)
 
 // rivalOf returns another id that may be a safekeeping account of the same member, unless this one is known to be meant.

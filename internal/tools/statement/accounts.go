@@ -187,7 +187,7 @@ func (s *Statement) custodyReport(ctx context.Context, w io.Writer) error {
 	d.add(onlyPage, tree("StmtGnlDtls", leaf("StmtId", s.periodID("semt.002")), s.asOf("StmtDtTm", s.Last, s.appliedAt(b.ledger, s.Last)),
 		leaf("Frqcy/Cd", frequency), leaf("UpdTp/Cd", "COMP"), leaf("StmtBsis/Cd", "SETT"),
 		leaf("ActvtyInd", fmt.Sprint(len(holdings) > 0)), leaf("SubAcctInd", "false")),
-		tree("SfkpgAcct", leaf("Id", accountID(s.Source.Name())), leaf("Nm", s.Source.Name())))
+		tree("SfkpgAcct", leaf("Id", s.safekeepingID()), leaf("Nm", s.Source.Name())))
 	for _, isin := range slices.Sorted(maps.Keys(holdings)) {
 		h := holdings[isin]
 		story := []element{leaf("Opening", number(h.opening.Amount))}

@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/xml"
@@ -147,6 +148,10 @@ func obligationReference(o *client.Outcome) string {
 // fits reports whether a name can stand, unchanged, in a field of so many characters.
 func fits(name string, characters int) bool {
 	return utf8.RuneCountInString(name) <= characters && !strings.ContainsAny(name, "\ufffe\uffff")
+}
+
+func (s *Statement) safekeepingID() string {
+	return accountID(cmp.Or(s.Safekeeping[s.Source.Name()], s.Source.Name()))
 }
 
 // accountID returns a member's name, or its digest if that is too long for the id of an account.

@@ -53,7 +53,7 @@ func (s *Statement) trade(o *client.Outcome) trade {
 		commonID: when(o.TradeID != "" && fits(o.TradeID, 35), leaf("CmonId", o.TradeID)),
 		pool:     when(o.PartOf.Part > 0, leaf("PoolId", Reference(new(o.Trade())))),
 		date:     leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: securityID(o.ISIN),
-		account: leaf("SfkpgAcct/Id", accountID(s.Source.Name())), direction: direction(o.Buyer == s.Source.Name()),
+		account: leaf("SfkpgAcct/Id", s.safekeepingID()), direction: direction(o.Buyer == s.Source.Name()),
 		payment: paymentType(o.Kind.HasCash()), kind: s.transactionType(o),
 		deliverer: s.party("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: s.party("RcvgSttlmPties/Pty1/Id", o.Buyer),
 		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),

@@ -97,6 +97,8 @@ type Statement struct {
 	From client.Cursor
 	// BICs has those by which messages are to name members, or the service. It may be nil.
 	BICs map[string]string
+	// Safekeeping has the ids by which messages are to name members' safekeeping accounts. It may be nil.
+	Safekeeping map[string]string
 	// Name, unless it is nil, gives outcomes the member's own references before their messages are written.
 	Name func(context.Context, []client.Outcome) error
 	// AsOf is the last committed cycle, for an advice of how a trade stands now. It is zero in a statement.
