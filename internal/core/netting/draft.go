@@ -202,12 +202,12 @@ func (d *draft) grow() {
 
 func extended[T any](list []T, length int) []T { return append(list, make([]T, length-len(list))...) }
 
-// resized returns a list of a length, with room for so many more. To move millions takes a tenth of a second, so one that it moves can grow by half.
+// resized returns a list of a length, with room for so many more. To move millions can take half a second, so one that it moves can grow by three quarters.
 func resized[T any](list []T, length, room int) []T {
 	if cap(list) >= length+room {
 		return list[:length]
 	}
-	moved := make([]T, length, length+max(room, min(length/2, mostRoom)))
+	moved := make([]T, length, length+max(room, min(length*3/4, mostRoom)))
 	parallel.GuardedStretches(len(list), 1<<16, func(start, end int) { copy(moved[start:], list[start:end]) })
 	return moved
 }
@@ -233,7 +233,7 @@ func (d *draft) makeRoom(forRush bool) {
 	}
 	room := d.count / 16
 	if forRush {
-		room = min(d.count/3, mostRoom/2)
+		room = min(d.count/4, mostRoom/2)
 	}
 	d.resize(d.count, room)
 	d.moves.reserve()

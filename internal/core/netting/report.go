@@ -67,7 +67,7 @@ func (d *draft) keepLists() {
 	d.listMoved()
 }
 
-// A draft keeps its blame while at most a part in keptPart of the book fails. That takes 56 bytes for each failure.
+// A draft keeps its blame while at most a part in keptPart of the book fails. That takes up to 84 bytes for each failure.
 const keptPart = 4
 
 func (d *draft) keepsBlame() bool {
@@ -196,7 +196,7 @@ func reserved[T any](spare []T, length int) []T {
 	if cap(spare) >= length+length/16 {
 		return spare[:0]
 	}
-	spare = make([]T, length+length/4)
+	spare = make([]T, length+length/2)
 	parallel.GuardedStretches(len(spare), 1<<16, func(start, end int) { clear(spare[start:end]) })
 	return spare[:0]
 }
