@@ -4,6 +4,8 @@ package sorted
 import (
 	"cmp"
 	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
 )
 
 // Gallop returns the first index from low up to high at which reached is true, or else high. It is quick if that is near low.
@@ -28,14 +30,24 @@ func Overlay[T any](older, newer []T, compare func(a, b T) int) []T {
 	}
 	merged := make([]T, 0, len(older)+len(newer))
 	for _, item := range newer {
-		at, found := slices.BinarySearchFunc(older, item, compare)
+		at := Gallop(0, len(older), func(i int) bool { return compare(older[i], item) >= 0 })
 		merged = append(append(merged, older[:at]...), item)
 		older = older[at:]
-		if found {
+		if len(older) > 0 && compare(older[0], item) == 0 {
 			older = older[1:]
 		}
 	}
 	return append(merged, older...)
+}
+
+// OverlayAll merges one or more sorted lists, in pairs that run side by side. Of items that compare as equal it keeps any one. It uses up the list of lists.
+func OverlayAll[T any](lists [][]T, compare func(a, b T) int) []T {
+	for len(lists) > 1 {
+		half := len(lists) / 2
+		parallel.GuardedEach(half, func(i int) { lists[i] = Overlay(lists[i], lists[len(lists)-1-i], compare) })
+		lists = lists[:len(lists)-half]
+	}
+	return lists[0]
 }
 
 // LastOfEach sorts a list, and keeps only the last of the items that compare as equal.

@@ -107,12 +107,7 @@ func (s *settlement) excuses(rules *cycleRules, failed failures, roots []bool) (
 		slices.SortFunc(part, byAccount)
 		parts[start/longStretch] = slices.Compact(part)
 	})
-	for len(parts) > 1 {
-		half := len(parts) / 2
-		parallel.Each(half, func(i int) { parts[i] = sorted.Overlay(parts[i], parts[len(parts)-1-i], byAccount) })
-		parts = parts[:len(parts)-half]
-	}
-	balances = parts[0]
+	balances = sorted.OverlayAll(parts, byAccount)
 	parallel.Stretches(len(balances), leastStretch, func(start, end int) {
 		for i := start; i < end; i++ {
 			if at, moves := protocol.FindLeg(s.fit.Legs, balances[i].Account); moves {

@@ -204,12 +204,21 @@ func extended[T any](list []T, length int) []T { return append(list, make([]T, l
 
 // resized returns a list of a length, with room for so many more. To move millions can take half a second, so one that it moves can grow by three quarters.
 func resized[T any](list []T, length, room int) []T {
-	if cap(list) >= length+room {
-		return list[:length]
+	if cap(list) < length+room {
+		old := list
+		list = make([]T, len(old), length+max(room, min(length*3/4, mostRoom)))
+		parallel.GuardedStretches(len(old), pagedItems, func(start, end int) { copy(list[start:], old[start:end]) })
 	}
-	moved := make([]T, length, length+max(room, min(length*3/4, mostRoom)))
-	parallel.GuardedStretches(len(list), 1<<16, func(start, end int) { copy(moved[start:], list[start:end]) })
-	return moved
+	claim(list[len(list) : length+room])
+	return list[:length]
+}
+
+// pagedItems is how many items one core copies or clears at a time.
+const pagedItems = 1 << 16
+
+// claim clears some memory, so that the host hands it over now. A fresh page that is read before it is written is handed over twice.
+func claim[T any](list []T) {
+	parallel.GuardedStretches(len(list), pagedItems, func(start, end int) { clear(list[start:end]) })
 }
 
 // mostRoom bounds what a list reserves.

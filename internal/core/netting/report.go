@@ -144,8 +144,7 @@ func (d *draft) listMoved() {
 	clear(d.moved)
 	clear(d.touched.has)
 	corrections := make([]correction, len(numbers))
-	counts := make([]int, partsOf(numbers))
-	d.eachAccount(numbers, func(part int, v *visit) {
+	d.eachAccount(numbers, func(index int, v *visit) {
 		level := d.standings[v.number].level
 		if level.Negative() {
 			panic(fmt.Sprintf("netting: account %#x is still short in a draft", v.name))
@@ -155,20 +154,28 @@ func (d *draft) listMoved() {
 		if c.wanting {
 			d.asked.addShared(v.number)
 		}
-		corrections[part*surveyAccounts+counts[part]] = c
-		counts[part]++
+		corrections[index] = c
 	})
 	// Only the late accounts are out of order.
 	early, _ := slices.BinarySearch(numbers, uint32(d.sorted))
 	byName := func(a, b correction) int { return cmp.Compare(a.name, b.name) }
-	slices.SortFunc(corrections[early:], byName)
-	corrections = sorted.Overlay(corrections[:early], corrections[early:], byName)
+	corrections = sortedAfter(corrections, early, byName)
 
 	ofLeg, itself := func(l protocol.Leg) protocol.Account { return l.Account }, func(a protocol.Account) protocol.Account { return a }
 	d.moves.correct(corrections, ofLeg, func(c *correction) (protocol.Leg, bool) {
 		return protocol.Leg{Account: c.name, Amount: c.leg}, c.leg != 0
 	})
 	d.wanted.correct(corrections, itself, func(c *correction) (protocol.Account, bool) { return c.name, c.wanting })
+}
+
+// sortedAfter sorts distinct items, of which the first so many are in order. A rush opens accounts by the hundred thousand, so it uses all cores.
+func sortedAfter[T any](items []T, ordered int, compare func(a, b T) int) []T {
+	parts := slices.Collect(slices.Chunk(items[ordered:], 1<<13))
+	parallel.GuardedEach(len(parts), func(i int) { slices.SortFunc(parts[i], compare) })
+	if len(parts) == 0 {
+		return items
+	}
+	return sorted.Overlay(items[:ordered], sorted.OverlayAll(parts, compare), compare)
 }
 
 // A correction is what the lists should say of one account.
@@ -197,7 +204,7 @@ func reserved[T any](spare []T, length int) []T {
 		return spare[:0]
 	}
 	spare = make([]T, length+length/2)
-	parallel.GuardedStretches(len(spare), 1<<16, func(start, end int) { clear(spare[start:end]) })
+	claim(spare)
 	return spare[:0]
 }
 

@@ -26,12 +26,12 @@ const surveyAccounts = 1 << 10
 
 func partsOf(numbers []uint32) int { return len(numbers)/surveyAccounts + 1 }
 
-// eachAccount visits the accounts with some sorted numbers, in parts that run side by side.
-func (d *draft) eachAccount(numbers []uint32, each func(part int, v *visit)) {
+// eachAccount visits the accounts with some sorted numbers, each with its index, in parts of surveyAccounts that run side by side.
+func (d *draft) eachAccount(numbers []uint32, each func(index int, v *visit)) {
 	parallel.GuardedStretches(len(numbers), surveyAccounts, func(start, end int) {
 		var visits [overlap]visit
 		var assets [overlap]protocol.Asset
-		id := 0
+		id, index := 0, start
 		for some := range slices.Chunk(numbers[start:end], overlap) {
 			for i, number := range some {
 				v := &visits[i]
@@ -58,7 +58,8 @@ func (d *draft) eachAccount(numbers []uint32, each func(part int, v *visit)) {
 			known, _ := slices.BinarySearch(some, uint32(d.funded))
 			d.Funds.lookUp(visits[known:len(some)])
 			for i := range some {
-				each(start/surveyAccounts, &visits[i])
+				each(index, &visits[i])
+				index++
 			}
 		}
 	})
@@ -169,8 +170,8 @@ func (d *draft) survey() (short []shortAccount, risen []uint32) {
 		d.shortAtFirst.remove(number)
 	}
 	findings := make([]finding, partsOf(numbers))
-	d.eachAccount(numbers, func(part int, v *visit) {
-		found := &findings[part]
+	d.eachAccount(numbers, func(index int, v *visit) {
+		found := &findings[index/surveyAccounts]
 		old, s := &d.notes[v.number], &d.standings[v.number]
 		now, side := note{balance: v.net.Plus(v.funds), funds: v.funds}, sideOf(v.name)
 		now.ceiling = now.balance.Add(v.outflow).Capped()
@@ -181,7 +182,9 @@ func (d *draft) survey() (short []shortAccount, risen []uint32) {
 		if (old.balance.Less(now.balance) || old.ceiling < now.ceiling) && d.binds(v.number) {
 			found.risen = append(found.risen, v.number)
 		}
-		found.lacks[side] = found.lacks[side].Plus(now.lack - old.lack)
+		if now.lack != old.lack { // The cores' findings share lines of the cache.
+			found.lacks[side] = found.lacks[side].Plus(now.lack - old.lack)
+		}
 		s.level = s.level.Add(now.balance).Sub(old.balance)
 		s.next = v.newest
 		*old = now
