@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -98,22 +99,47 @@ func (at *Attester) onFragment(from int, msg []byte) {
 	if in.taken < f.claim.Number && f.claim.Number <= in.taken+window {
 		in.fragments[sender.Index()] = f
 	}
+	if f.claim == in.fetching && f.claim != in.stopped && in.fragmentedSize(f.claim) > 0 {
+		in.stopped = f.claim
+		in.stopFetching()
+	}
 }
 
-// assemble uses up the fragments of a claim. It returns the items that the claim lists and their manifests, or nothing.
+// fragmentedSize returns the size on which a quorum's fragments of a claim agree, or zero. It needs in.mu.
+func (in *Inbox) fragmentedSize(s protocol.Claim) int {
+	group, sizes := s.Speaker(), map[int]int{}
+	for _, f := range in.fragments[:group.Size()] {
+		if f.claim != s {
+			continue
+		}
+		sizes[f.size]++
+		if sizes[f.size] == group.Quorum() {
+			return f.size
+		}
+	}
+	return 0
+}
+
+// untilFragmented returns a context that ends when a fragment of a claim comes and makes a quorum. The attestation may overtake the last
+// one, which is still far quicker than a fetch. That happens once for a claim, or a Byzantine sender could end fetch after fetch.
+func (in *Inbox) untilFragmented(ctx context.Context, s protocol.Claim) (_ context.Context, done func()) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	ctx, in.stopFetching = context.WithCancel(ctx)
+	in.fetching = s
+	return ctx, in.stopFetching
+}
+
+// assemble uses up the fragments of a claim, if it has a quorum's. It returns the items that the claim lists and their manifests, or nothing.
 func (in *Inbox) assemble(s protocol.Claim) ([][]byte, machine.Manifests) {
 	group := s.Speaker()
-	shards, sizes := make([][]byte, group.Size()), map[int]int{}
-	var length int
+	shards := make([][]byte, group.Size())
 	in.mu.Lock()
+	length := in.fragmentedSize(s)
 	for signer, f := range in.fragments[:group.Size()] {
-		if f.claim == s {
+		if f.claim == s && length > 0 {
 			shards[signer] = f.data
 			in.fragments[signer] = fragment{}
-			sizes[f.size]++
-			if sizes[f.size] == group.Quorum() {
-				length = f.size
-			}
 		}
 	}
 	in.mu.Unlock()

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -114,5 +116,32 @@ func TestAnInboxKeepsOneShortFragmentFromEachSpeakerUntilItsNumberIsTaken(t *tes
 	in.Taken(1)
 	if before != 7 || kept() != 0 {
 		t.Errorf("it keeps %d bytes, and then %d", before, kept())
+	}
+}
+
+func TestAFragmentThatFollowsTheAttestationEndsTheFetch(t *testing.T) {
+	const g = protocol.ReserveLedger
+	b := machine.Issue(machine.Memory{}, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}, [][]byte{{1}, noise(2 * protocol.ChunkSize)})
+	var in testInbox
+	send := func(signer int) {
+		f, _ := fragmentOf(b, g.Node(signer))
+		in.attester.onFragment(int(g.Node(signer)), f.encode())
+	}
+	last := sync.OnceFunc(func() { send(3) })
+	in = linked(t, cast.Sized(1000, 1000), unreliable{nowhere(), func(transport.Topic, []byte) ([]byte, error) {
+		last()
+		return nil, errors.New("no peer answers")
+	}, protocol.TitleNet.Node(0)})
+	in.Expect(0, []protocol.ReceiptLimit{{Results: 1, Balances: protocol.ChunkSize}})
+	in.node.ready.Store(false) // It has no key to sign with.
+	send(0)
+	send(1)
+	for range 2 {
+		if err := in.fetchItems(t.Context(), b.Claim); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if in.contents[b.Claim] == nil {
+		t.Error("the fragments have not made the receipt")
 	}
 }

@@ -48,6 +48,9 @@ type Inbox struct {
 	forwarded firstClaims
 	// fragments is by the sender's place in its group.
 	fragments [protocol.Authorities]fragment
+	// fetching is the last claim whose items were looked for, and stopFetching ends that. stopped is the last for which it was called.
+	fetching, stopped protocol.Claim
+	stopFetching      func()
 }
 
 // A long claim keeps out others for its number for firstLongWait, and each successor for twice as long, up to maxLongWait.
@@ -433,6 +436,8 @@ func (in *Inbox) whileNeeded(ctx context.Context, s protocol.Claim) (_ context.C
 func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 	ctx, done := in.whileNeeded(ctx, s)
 	defer done()
+	ctx, stop := in.untilFragmented(ctx, s)
+	defer stop()
 	needed := func() bool { return ctx.Err() == nil && in.needs(s) }
 	items, manifests := in.assemble(s)
 	var blob []byte

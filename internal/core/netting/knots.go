@@ -73,7 +73,7 @@ func (f *fitting) untie(short []shortAccount, risen []uint32, fresh int) (stillS
 		if !k.sampled {
 			k.sample = f.deliveriesIn(k.id)
 		}
-		k.Knot = unwind.Untie(k.sample, k.held)
+		k.Knot = unwind.Untie(k.sample, k.held, f.heedStop)
 		k.sample = nil
 		k.waste = wasteIn(k.Deliveries, k.held)
 	})

@@ -70,7 +70,8 @@ var dealerSizes = []int{16, 48, 128, math.MaxInt}
 
 // Untie makes the choice. It takes what each account holds, and deliveries that are grouped by seller, each one's newest first.
 // No quantity may be zero. The quantities must add up to less than 2^60, and so must the holdings, and there may be 2^24 deliveries.
-func Untie(deliveries []Delivery, held []int64) *Knot {
+// It calls heed between its stages, which may end the work by a panic.
+func Untie(deliveries []Delivery, held []int64, heed func()) *Knot {
 	k := &Knot{accounts: make([]account, len(held))}
 	for i, amount := range held {
 		k.accounts[i].held = amount
@@ -84,13 +85,16 @@ func Untie(deliveries []Delivery, held []int64) *Knot {
 		to.deliveries++
 	}
 	k.findTrails(deliveries)
+	heed()
 	k.sizeUp()
 
 	best := k.cut(0)
 	best.mend()
 	best.putBack()
 	for _, size := range dealerSizes {
+		heed()
 		c := k.cut(size)
+		heed()
 		if fits := c.deal(); fits {
 			c.putBack()
 			if c.lost < best.lost {

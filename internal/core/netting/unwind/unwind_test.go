@@ -12,7 +12,7 @@ import (
 func untie(deliveries []Delivery, held []int64) *Knot {
 	deliveries = slices.Clone(deliveries)
 	slices.SortStableFunc(deliveries, func(a, b Delivery) int { return cmp.Compare(a.From, b.From) })
-	return Untie(deliveries, held)
+	return Untie(deliveries, held, func() {})
 }
 
 // auction returns rings through a few dealers and many small accounts. One link in so many is missing, and whole is the cash of the rings that lack none.
