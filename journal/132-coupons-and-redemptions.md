@@ -58,7 +58,7 @@ Whole commands with 6,002 holders, against 15 processes on four cores of a busy 
 | `redeem`, offering to all | 0.77, 0.85, 0.81 |
 | `redeem`, with a later list | 0.66, 0.97, 0.68 |
 
-Those lists were of the network's first 30 cycles. A member's balance is its last full record and up to 63 cycles of entries, so a list costs about twice as much later, and more where members trade much.
+Those lists were of the network's first 30 cycles. A member's balance is its last full record and up to 63 cycles of entries, so a later list reads more. Of cycle 79, among 6,001 idle members, it took 0.35 to 0.62 s. We have not timed one among members that trade much.
 
 ## What is left
 

@@ -149,7 +149,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [132 Coupons and redemptions](132-coupons-and-redemptions.md) | Read holders from their own journals, name a coupon by its date and fix its terms, and redeem by purchase | An index by security; ids from the record cycle; postings in bulk | 6,000 holders are paid in 0.8 s. The quota of first payments was the limit | |
 | [134 Automatic credit](134-automatic-credit.md) | Count each loan in the folder until the network shows its end, and send its side as an ordinary instruction | Netting a roll against its close; a second look in each cycle | A roll needs room in the limit twice | |
 | [132 Coupons and redemptions](132-coupons-and-redemptions.md) | Read holders from their own journals, name a coupon by its date and fix its terms, and redeem by purchase | An index by security; ids from the record cycle; postings in bulk | 6,000 holders are paid in 0.8 s. The quota of first payments was the limit | c528c4ef |
-| [133 Parts of a reservation](133-parts-of-a-reservation.md) | Split a part off at the ledger, and let the rest keep its digest | Release all, and reserve the part and the rest again | Statements show only what moved, and old programs still verify the last certificate | |
+| [133 Parts of a reservation](133-parts-of-a-reservation.md) | Split a part off at the ledger, and let the rest keep its digest | Release all, and reserve the part and the rest again | Statements show only what moved, and old programs still verify the last certificate | 168b6bcd |
 | [144. The close of a record day, in full](144-the-record-day-in-full.md) | The target's run on 15 hosts, with limited mandates and faults |
 
 ## Bugs
