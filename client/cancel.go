@@ -22,6 +22,9 @@ type Cancellation struct {
 	Taken []uint8
 	// Status is the obligation's when that was decided. If the cancellation lost, it says to what.
 	Status Status
+
+	// ofClose says that it gives up the close of a repo.
+	ofClose bool
 }
 
 // Cancel sends cancellations that both parties have signed, and says of each whether it won. The
@@ -44,6 +47,7 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 	var open []int
 	for i, answer := range answers {
 		results[i].Answer = answer
+		results[i].ofClose = cancellations[i].Side.GivesUpClose()
 		identities[i] = cancellations[i].Identity
 		if answer.Saved() {
 			lastChances[i] = answer.Cycle - 1
@@ -69,6 +73,11 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 // The status is current if it is known to heed all cycles before that one.
 func (c *Cancellation) decide(s Status, current bool) {
 	switch {
+	case s.IsRepo() && c.ofClose:
+		c.decide(s.Parts[1].Status, current)
+		if c.Decided {
+			c.Status = s
+		}
 	case s.IsRepo():
 		c.decide(s.Parts[0].Status, current)
 		if c.Decided {

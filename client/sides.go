@@ -49,6 +49,22 @@ func (h *Handle) WithdrawSides(ctx context.Context, ids ...protocol.SideID) ([]A
 // It reads each trade's status first, and signs nothing for a trade that is not saved. The answer
 // then has no proof, and its reason is [protocol.NotSaved], [protocol.Forgotten], or why the question was refused.
 func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol.Identity) ([]Cancellation, error) {
+	return h.requestCancellation(ctx, identities, false)
+}
+
+// GiveUpCloses is [Handle.RequestCancellation] for the closes of repos, which nothing else can cancel. Once both parties have asked, and
+// neither is suspended, each keeps what the open gave it. An open that has yet to settle is cancelled too. Won speaks of the close.
+// A trade that is no repo gets [protocol.NotSaved].
+func (h *Handle) GiveUpCloses(ctx context.Context, identities ...protocol.Identity) ([]Cancellation, error) {
+	if !h.client.Network().TakesCloses() {
+		if err := h.client.Refresh(ctx); err != nil {
+			return make([]Cancellation, len(identities)), err
+		}
+	}
+	return h.requestCancellation(ctx, identities, true)
+}
+
+func (h *Handle) requestCancellation(ctx context.Context, identities []protocol.Identity, ofCloses bool) ([]Cancellation, error) {
 	results := make([]Cancellation, len(identities))
 	for _, id := range identities {
 		if id.PartyOf(h.name) == 0 {
@@ -62,11 +78,14 @@ func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol
 	var sent []int
 	var requests []protocol.Obligation
 	for i, status := range statuses {
-		if status.FirstCycle == 0 {
+		if status.FirstCycle == 0 || ofCloses && !status.IsRepo() {
 			results[i] = Cancellation{Answer: Answer{Answer: protocol.Answer{Reason: whyNotSaved(status)}, Answered: true}, Status: status}
 			continue
 		}
 		request := identities[i].CancellationRequest(identities[i].PartyOf(h.name), status.FirstCycle)
+		if ofCloses {
+			request = identities[i].RequestToGiveUp(request.Side.From, status.FirstCycle)
+		}
 		if err := h.SignObligation(&request); err != nil {
 			return results, err
 		}
@@ -89,7 +108,7 @@ func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol
 	}
 	for i, row := range kept {
 		for _, status := range []Status{statuses[row], latest[i]} {
-			if status.PastChange() {
+			if status.Final() || !ofCloses && status.PastChange() {
 				results[row].decide(status, true)
 			}
 		}

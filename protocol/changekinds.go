@@ -45,6 +45,7 @@ const (
 	tagSetWeekend          = 71
 	tagSetHoliday          = 72
 	tagSetOwner            = 73
+	tagDeclareDefault      = 74
 )
 
 // A change whose tag is firstFramedTag or above has its length next, so that a client which does not know it can skip it.
@@ -91,6 +92,7 @@ var changeKinds = [256]changeKind{
 	tagSetWeekend:          since(4, readSetWeekend),
 	tagSetHoliday:          since(4, readSetHoliday),
 	tagSetOwner:            since(4, readSetOwner),
+	tagDeclareDefault:      since(4, readDeclareDefault),
 }
 
 type changeKind struct {

@@ -70,6 +70,7 @@ const (
 	TermOver            Reason = "TERM_OVER"
 	OpenRejected        Reason = "OPEN_REJECTED"
 	CloseFailed         Reason = "CLOSE_FAILED"
+	Defaulted           Reason = "DEFAULTED"
 	DatedLimit          Reason = "DATED_LIMIT"
 	SupplyLimit         Reason = "SUPPLY_LIMIT"
 	IDReused            Reason = "ID_REUSED"
@@ -152,7 +153,7 @@ var advice = map[Reason]string{
 	Unmatched:             "This is not a refusal: the side is kept and shown to the counterparty, and nothing will settle until it is matched; ask for its status.",
 	CancellationRequested: "This is not a refusal: the request is kept, and changes nothing unless the counterparty asks too before the trade has ended; ask for its status.",
 
-	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request, alone, names its trade's first cycle, and has neither terms nor a reference.",
+	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request, alone, names its trade's first cycle, and has no terms, and no reference but close.",
 	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash, and not that of a free delivery.",
 	SideChanged:    "A side with this reference and other terms has been taken, and cannot be changed; withdraw it, and only once it is withdrawn send another with a new reference.",
 	SideExists:     "You have another unmatched side with this trade id; withdraw that one, then send this again.",
@@ -160,7 +161,7 @@ var advice = map[Reason]string{
 	SideWithdrawn:  "The side has been withdrawn for good; send another with a new reference.",
 	SideExpired:    "The side expired unmatched, or its sender's key was replaced; send another with a new reference.",
 	AlreadyMatched: "The side has been matched, and cannot be withdrawn; each party must ask to cancel the trade.",
-	NotSaved:       "No trade is saved under this identity, or none for the first cycle that a request names; withdraw your side if it is unmatched, or ask again once it is matched.",
+	NotSaved:       "No trade is saved under this identity, or none for the first cycle that a request names, or no repo whose close could be given up; withdraw your side if it is unmatched, or ask again once it is matched.",
 
 	BadModification:   "A modification has a sender, a reference and the version that it replaces, and has no terms or tolerance; no other row has replaces or urgent, and only a side, from version 2 on, has hold. A proviso needs version 3, and for a hold terms with may_hold.",
 	NotHoldable:       "Only a trade that was matched from sides, or whose signed terms have may_hold, can be held; ask the counterparty to cancel it instead.",
@@ -180,6 +181,7 @@ var advice = map[Reason]string{
 	TermOver:            "It is the open of a repo, and its date or its turn had not come by the last cycle before the close. Nothing has moved, and nothing is owed.",
 	OpenRejected:        "It is the close of a repo whose open was rejected, and the open's status says why. Nothing has moved, and nothing is owed.",
 	CloseFailed:         "It is the close of a repo whose open has settled, and it was short or barred up to its last day. Each party keeps what the open gave it, so take the proofs of both legs to close it out under your agreement.",
+	Defaulted:           "It is the close of a repo whose open has settled, and the authorities have declared a party in default. Each party keeps what the open gave it, so take the proofs of both legs to close it out under your agreement.",
 	DatedLimit:          "The buyer, the seller or the venue had reached its limit of open obligations with dates, or its portion of the network's total; have some settle, or cancel some." + rebooking,
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used with other terms, whose result stands; use a new id only for a different request.",

@@ -346,6 +346,9 @@ func (n *Network) CheckOneSided(o *Obligation) Reason {
 	if side.Marked() && !o.Cancel && o.Terms != (Terms{}) && n.TakesMarkedSides() {
 		side.Hold = false
 	}
+	if side.GivesUpClose() && n.TakesCloses() {
+		side.Reference = ""
+	}
 	if reason := side.checkForm(o.TradeID, o.Cancel, o.Venue != "", o.Terms == Terms{}); reason != OK {
 		return reason
 	}

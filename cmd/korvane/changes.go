@@ -30,6 +30,9 @@ var changeForms = []changeForm{
 	{usage: "reinstate MEMBER", help: "end a suspension", parse: func(args []string) (protocol.Change, error) {
 		return protocol.Reinstate{Member: args[0]}, nil
 	}},
+	{usage: "default MEMBER", help: "reject the closes of a suspended member's repos, for good", parse: func(args []string) (protocol.Change, error) {
+		return protocol.DeclareDefault{Member: args[0]}, nil
+	}},
 	{usage: "replace-key MEMBER KEY", help: "give a member a new key", parse: func(args []string) (protocol.Change, error) {
 		key, err := parseKey(args[1], deploy.Description{Member: args[0]})
 		return protocol.ReplaceKey{Member: args[0], Key: key}, err

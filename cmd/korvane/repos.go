@@ -86,6 +86,10 @@ func describeRepo(opening, closing client.PartStatus) string {
 		stands = "closed"
 	case opening.State == client.Rejected:
 		stands = "that never opened"
+	case closing.Reason == protocol.Cancelled:
+		stands = "whose close was given up"
+	case closing.Reason == protocol.Defaulted:
+		stands = "that a default has ended"
 	case closing.State == client.Rejected:
 		stands = "whose close has failed"
 	case opening.State == client.Settled:

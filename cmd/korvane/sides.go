@@ -179,18 +179,26 @@ func requestCancelCommand() *cobra.Command {
 		Long: `Request-cancel asks to cancel the trades in FILE or standard input, or the one that the flags name.
 A trade stays due until both parties have asked, and a request cannot be taken back. The second
 request is answered as by 'korvane cancel'. Nothing is signed for a trade that is not saved.
-Either request is too late for a trade that is seen to have ended.`,
+Either request is too late for a trade that is seen to have ended.
+
+The close of a repo is reached only if both parties give --give-up-close, and neither is suspended.
+Each then keeps what the open gave it. An open that has yet to settle is cancelled too.`,
 		Example: `  korvane request-cancel --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	named.nameTrade(cmd)
+	givesUp := cmd.Flags().Bool("give-up-close", false, "cancel the close of a repo, so that nothing is returned or repaid")
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
+		request := c.RequestCancellation
+		if *givesUp {
+			request = c.GiveUpCloses
+		}
 		f, err := named.read(&c, args, toRequestCancellation)
 		if err != nil {
 			return err
 		}
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
-			results, err := c.RequestCancellation(ctx, identitiesOf(rows)...)
+			results, err := request(ctx, identitiesOf(rows)...)
 			for i, result := range results {
 				into[i].takeCancellation(result, c.json)
 			}

@@ -90,10 +90,14 @@ func (a *answered) takeCancellation(r client.Cancellation, withProof bool) {
 		a.take(r.Answer, withProof)
 		a.Answer = "partly cancelled"
 		a.Advice = fmt.Sprintf("cycle %d rejects parts %d of %d, and the others had ended before", r.Cycle, r.Taken, len(r.Status.Parts))
+	case r.Decided && r.Status.IsRepo() && r.Status.Final():
+		a.Answer = "too late"
+		a.Cycle = r.Status.Parts[1].Cycle
+		a.Advice = "its close was " + describeStatus(r.Status.Parts[1].Status)
 	case r.Decided && r.Status.IsRepo():
 		a.Answer = "too late"
 		a.Cycle = r.Status.Parts[0].Cycle
-		a.Advice = "no close can be cancelled, and its open was " + describeStatus(r.Status.Parts[0].Status)
+		a.Advice = "no close can be cancelled but by --give-up-close, and its open was " + describeStatus(r.Status.Parts[0].Status)
 	case r.Decided && r.Status.State == client.Shaped:
 		a.Answer = "too late"
 		a.Advice = "all its parts had ended before: see 'korvane obligation'"

@@ -73,7 +73,7 @@ func (d *due) newCommitment(shortfalls []netting.Shortfall, carry carrying) *com
 
 // list adds a strand's exceptions to a tree.
 func (c *commitment) list(s *strand, tree *outcome.Tree) {
-	add := c.withCloses(func(r *ruling) {
+	add, finish := c.withCloses(func(r *ruling) {
 		if !r.Repeats(c.cycle) {
 			tree.Add(&r.Outcome)
 		}
@@ -94,6 +94,9 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 			if anyWithdrawn {
 				withdrawBefore(ref.Index)
 			}
+			if (anyWithdrawn || c.dates.anyLeg) && !c.unusual.has(position) {
+				finish() // This is not the close of a rejected open, since that is struck.
+			}
 			switch {
 			case !c.out.has(position):
 				tree.List(ref, false, protocol.OK)
@@ -109,6 +112,7 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 		}
 	}
 	withdrawBefore(math.MaxUint32)
+	finish()
 }
 
 // shortfallAt returns nil unless netting left the obligation out.

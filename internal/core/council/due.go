@@ -153,9 +153,10 @@ func (d *due) barOf(position int) protocol.Reason {
 	if d.bars.anyVenue {
 		venue = d.venueAt(position)
 	}
-	bar := d.bars.reasonFrom(d.firstCycleAt(position), d.rows.Terms(position), venue)
-	if bar != protocol.OK && new(d.Tally.noteAt(position)).closes() {
-		return protocol.OK
+	first, terms := d.firstCycleAt(position), d.rows.Terms(position)
+	bar, ofClose := d.bars.reasonFrom(first, terms, venue), d.bars.ofLots().ReasonForClose(first, terms)
+	if bar != ofClose && new(d.Tally.noteAt(position)).closes() {
+		return ofClose
 	}
 	return bar
 }
@@ -317,7 +318,7 @@ func (d *due) withdrawals(records machine.Records, s *strand, carry carrying, vi
 			}
 			o.note.repo = lots.RepoOf(withdrawn.Leg, 0)
 			if o.note.closes() && o.State == outcome.Rejected {
-				o.Reason = protocol.CloseFailed
+				o.Reason = endOfClose(o.Reason)
 			}
 			visit(&o)
 		}
@@ -328,7 +329,7 @@ func (d *due) withdrawals(records machine.Records, s *strand, carry carrying, vi
 // struck, left out, settled late or withdrawn. The visitor may change a ruling, but not keep it.
 func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.Shortfall, carry carrying, visit func(*ruling)) {
 	var o ruling
-	visit = d.withCloses(visit)
+	visit, finish := d.withCloses(visit)
 	withdrawBefore := d.withdrawals(records, s, carry, visit)
 	short, struck := 0, 0
 	for _, r := range s.runs {
@@ -368,6 +369,7 @@ func (d *due) rulings(records machine.Records, s *strand, shortfalls []netting.S
 		}
 	}
 	withdrawBefore(math.MaxUint32)
+	finish()
 }
 
 // refAt says where an obligation in one of the strand's runs was saved.

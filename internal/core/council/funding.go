@@ -157,7 +157,7 @@ func (f *Funding) Add(u *Unsettled) Counted {
 	}
 	if u.CloseMS == 0 {
 		how |= f.ruleOn(u, keyOf(u, how))
-	} else if u.HeldBy == 0 && (*cycleRules)(f.net).barOf(u.Terms) == protocol.OK {
+	} else if u.HeldBy == 0 && (*cycleRules)(f.net).barOf(u.Terms) == protocol.OK && f.bars.ofLots().ReasonForClose(u.FirstCycle, u.Terms) == protocol.OK {
 		how |= countedMoves | countedProceeds
 	} else {
 		how |= countedMoves // A close's proceeds are not counted on if a hold may yet keep its open from settling.

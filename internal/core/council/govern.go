@@ -63,14 +63,17 @@ func (s *state) updateRules() { s.rules = s.net.rulesOf(s.settled+1, s.rules) }
 // lastBars says, by member, by asset and by venue, from which cycle it was last suspended or delisted, or zero.
 type lastBars struct {
 	members, assets, venues []uint64
-	anyVenue                bool
+	// defaults says the same of each member's default.
+	defaults []uint64
+	anyVenue bool
 }
 
-// barsIn finds the suspensions and delistings among some amendments that came after a cycle was cut.
+// barsIn finds the suspensions, delistings and defaults among some amendments that came after a cycle was cut.
 func barsIn(net *latestConfig, amendments []protocol.Amendment, cycle uint64) (last lastBars, found bool) {
 	note := func(list *[]uint64, i int, from uint64) {
 		if !found {
 			last = lastBars{members: make([]uint64, len(net.Members)), assets: make([]uint64, len(net.Securities)+1), venues: make([]uint64, len(net.Venues)+1)}
+			last.defaults = make([]uint64, len(net.Members))
 			found = true
 		}
 		(*list)[i] = max((*list)[i], from)
@@ -88,6 +91,9 @@ func barsIn(net *latestConfig, amendments []protocol.Amendment, cycle uint64) (l
 				venue, _ := net.network().Venue(change.Venue)
 				note(&last.venues, int(venue), a.Cycle)
 				last.anyVenue = true
+			case protocol.DeclareDefault:
+				m, _ := net.network().Member(change.Member)
+				note(&last.defaults, int(m), a.Cycle)
 			case protocol.Delist:
 				asset, _ := net.network().Asset(change.ISIN)
 				note(&last.assets, int(asset), a.Cycle)
@@ -98,7 +104,7 @@ func barsIn(net *latestConfig, amendments []protocol.Amendment, cycle uint64) (l
 }
 
 func (last lastBars) ofLots() lots.Bars {
-	return lots.Bars{Members: last.members, Assets: last.assets, Venues: last.venues}
+	return lots.Bars{Members: last.members, Assets: last.assets, Venues: last.venues, Defaults: last.defaults}
 }
 
 // reasonFrom says why an obligation that was saved for a cycle is barred, if it is.

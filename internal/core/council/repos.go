@@ -23,6 +23,7 @@ import (
 // The next cut-off is known at each cut. A repair of the schedule can only make it earlier, which makes no close due.
 //
 // A suspension or a delisting does not reject a close, since one party would keep the loan. It pauses it: the close is carried untried, up to its last day.
+// Only a default ends it sooner, or both parties. Either also rejects its open, if that is still there.
 
 func (n *note) closes() bool { return n.repo.Leg() == protocol.CloseLeg }
 
@@ -55,13 +56,14 @@ func (d *due) pauseCloses() []uint32 {
 	if d.bars.members != nil {
 		paused = nil
 		for position := range d.carried.len() {
-			if n := d.carried.note(position); n.closes() && d.barOfClose(d.rows.Terms(position)) != protocol.OK {
+			if n := d.carried.note(position); n.closes() && d.barOfClose(d.rows.Terms(position)) != protocol.OK && d.barOf(position) == protocol.OK {
 				paused = append(paused, uint32(position))
 			}
 		}
 		paused = sorted.Without(paused, d.dates.early)
 	}
 	if len(paused) > 0 {
+		paused = sorted.Without(paused, d.cancelled)
 		d.struck = union(paused, d.struck)
 	}
 	return paused
@@ -77,10 +79,18 @@ func (d *due) ruleOnLeg(r *ruling) {
 			r.Reason = protocol.TermOver
 		}
 	case r.State == outcome.Rejected:
-		r.Reason = protocol.CloseFailed
+		r.Reason = endOfClose(r.Reason)
 	case r.State == outcome.Carried && struck:
 		r.Reason = d.barOfClose(d.rows.Terms(r.position))
 	}
+}
+
+// endOfClose returns why a close is rejected, given why any other obligation would be.
+func endOfClose(reason protocol.Reason) protocol.Reason {
+	if reason == protocol.Cancelled || reason == protocol.Defaulted {
+		return reason
+	}
+	return protocol.CloseFailed
 }
 
 // toldOfPause returns what stands for the bar on a close in its note, so that a change of the bar makes an exception.
@@ -90,28 +100,35 @@ func toldOfPause(reason protocol.Reason) protocol.Party {
 }
 
 // withCloses wraps the visitor of one strand's rulings, so that it is shown the rejection of each close after that of its open.
-func (d *due) withCloses(visit func(*ruling)) func(*ruling) {
+// Finish must be called after the last ruling, and before any that does not go through the visitor.
+func (d *due) withCloses(visit func(*ruling)) (wrapped func(*ruling), finish func()) {
 	if !d.dates.anyLeg && d.withdrawn == 0 {
-		return visit
+		return visit, func() {}
 	}
+	// A close has a ruling of its own if it is in the book, or has left its lot for a default or a cancellation. Any other is owed one.
 	var unopened outcome.Outcome
-	return func(r *ruling) {
-		if r.Ref == unopened.Ref {
-			r.Outcome = unopened
-		}
-		if r.State != outcome.Rejected || r.note.repo.Leg() != protocol.OpenLeg {
-			visit(r)
-			return
-		}
-		unopened = outcome.Outcome{Ref: intake.PartRef(r.Ref, 1), Status: outcome.Status{State: outcome.Rejected, Cycle: d.cycle, Reason: protocol.OpenRejected}}
-		if r.Reason == protocol.Cancelled {
-			unopened.Reason = protocol.Cancelled
-		}
-		visit(r)
-		if unopened.Ref.Cycle < d.cycle { // Otherwise the close is in the book, and comes next.
+	owed := false
+	finish = func() {
+		if owed {
 			visit(&ruling{Outcome: unopened, position: inLot, shortfall: notShort, unopened: true})
 		}
+		owed = false
 	}
+	return func(r *ruling) {
+		if owed && r.Ref == unopened.Ref {
+			r.Outcome = unopened
+			owed = false
+		}
+		finish()
+		if r.State == outcome.Rejected && r.note.repo.Leg() == protocol.OpenLeg {
+			unopened = outcome.Outcome{Ref: intake.PartRef(r.Ref, 1), Status: outcome.Status{State: outcome.Rejected, Cycle: d.cycle, Reason: protocol.OpenRejected}}
+			if r.Reason == protocol.Cancelled {
+				unopened.Reason = protocol.Cancelled
+			}
+			owed = true
+		}
+		visit(r)
+	}, finish
 }
 
 // withoutCloses takes the closes of rejected opens out of their lots. They are sorted.

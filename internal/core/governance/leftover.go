@@ -37,7 +37,7 @@ func (c *StateMachine) voidLeftovers(enacted []protocol.Amendment) {
 // key, seat or rule different values count as such, since either would undo the other.
 func matter(change protocol.Change) any {
 	switch c := change.(type) {
-	case protocol.Halt, protocol.Suspend, protocol.SuspendVenue, protocol.Delist, protocol.ReleaseReservations, protocol.ReleaseHolds, protocol.RevokeIssuerKey:
+	case protocol.Halt, protocol.Suspend, protocol.SuspendVenue, protocol.Delist, protocol.ReleaseReservations, protocol.ReleaseHolds, protocol.RevokeIssuerKey, protocol.DeclareDefault:
 		return c
 	case protocol.Resume:
 		return protocol.Halt{}
@@ -83,6 +83,8 @@ func matter(change protocol.Change) any {
 // relatedMatter returns a second matter that a change decides, or nil. A recovery key stops no thief, and so leaves a revocation open.
 func relatedMatter(change protocol.Change) any {
 	switch c := change.(type) {
+	case protocol.Reinstate: // Or one more approval could put the member in default when it is next suspended.
+		return protocol.DeclareDefault(c)
 	case protocol.RevokeIssuerKey:
 		return protocol.SetIssuerKey{Ledger: c.Ledger}
 	case protocol.SetIssuerKey:

@@ -162,12 +162,16 @@ func (s *Shard) cancel(ref Ref, row *Row, signedIn uint32, filing *Filing) proto
 }
 
 func (s *Shard) saveCancellation(ref Ref, trade *Row, filing *Filing) {
-	parts := trade.changeableParts()
-	if ref.Cycle < s.Open() {
-		s.usage.cancelled.add(s.net.Firm(trade.Buyer), s.net.Firm(trade.Seller), int64(parts))
-	}
 	if _, latest := s.net.Window(s.Open()); ref.Cycle < s.Open() || !s.cancelsEarly(trade, latest) {
 		s.freePlaces(trade, ref.Cycle)
+	}
+	s.fileCancellation(ref, trade, trade.changeableParts(), filing)
+}
+
+// fileCancellation cancels so many of a trade's obligations, from a position on.
+func (s *Shard) fileCancellation(ref Ref, trade *Row, parts int, filing *Filing) {
+	if ref.Cycle < s.Open() {
+		s.usage.cancelled.add(s.net.Firm(trade.Buyer), s.net.Firm(trade.Seller), int64(parts))
 	}
 	s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, s.Open()), s.open.last+1))
 	for part := range parts {

@@ -78,6 +78,12 @@ func (s *Shard) retryOfRequest(row *Row, signedIn uint32) (_ protocol.Answer, sa
 	if !earlier.found || earlier.trade.cycle != row.Side.FirstCycle {
 		return protocol.Answer{}, false
 	}
+	if row.Side.GivesUpClose() {
+		if !earlier.trade.Timing.HasClose() {
+			return protocol.Answer{}, false
+		}
+		earlier.trade.index++
+	}
 	cancellation, cancelled := CancellationOf(s.records, s.refOf(&earlier.trade))
 	_, asked := s.records.Get(s.requestKey(&earlier.trade, row.Side.From, signedIn))
 	return protocol.Answer{Cycle: cancellation.Cycle}, cancelled && asked && s.signerIn(cancellation.Cycle, row, signedIn)

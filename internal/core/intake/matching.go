@@ -396,7 +396,14 @@ func (s *Shard) judgeRequest(row *Row, signedIn uint32) sideRuling {
 		return refuseSide(protocol.Forgotten)
 	case !earlier.found, earlier.trade.cycle != row.Side.FirstCycle:
 		return refuseSide(protocol.NotSaved)
+	case row.Side.GivesUpClose():
+		return s.judgeGivingUp(row, earlier, signedIn)
 	}
+	return s.judgeRequestFor(row, earlier, signedIn)
+}
+
+// judgeRequestFor is judgeRequest once the trade is found.
+func (s *Shard) judgeRequestFor(row *Row, earlier search, signedIn uint32) sideRuling {
 	switch answer, isNew := s.judgeCancellation(s.refOf(&earlier.trade), row, signedIn); {
 	case !isNew:
 		return sideRuling{answer: answer}
@@ -422,7 +429,7 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 		s.dropExpiredFrom(ruling.opposite.handle)
 		ruling = s.judgeOneSided(row, trail, a.batch.ConfigVersion, a.earliest, a.latest)
 	}
-	if (ruling.effect == keepSide || ruling.effect == matchSide) && s.straggles(row, a.batch.Came) {
+	if (ruling.effect == keepSide || ruling.effect == matchSide || ruling.effect != noEffect && row.Side.GivesUpClose()) && s.straggles(row, a.batch.Came) {
 		ruling = refuseSide(protocol.NotReady)
 	}
 	switch trade := &ruling.earlier.trade; ruling.effect {
@@ -449,10 +456,16 @@ func (s *Shard) answerOneSided(a *answering, i int, maybeSaved bool) (_ protocol
 		s.keepProviso(row, a.key(i))
 	case keepRequest:
 		s.keepRequest(trade, row.Side.From)
-		s.noteTrade(CancellationRequested, i, s.refOf(trade), trade.PartCount())
+		if !row.Side.GivesUpClose() { // The counterparty would answer with a plain request.
+			s.noteTrade(CancellationRequested, i, s.refOf(trade), trade.PartCount())
+		}
 	case completeRequests:
 		s.keepRequest(trade, row.Side.From)
-		s.saveCancellation(s.refOf(trade), &trade.Row, &a.filing)
+		if row.Side.GivesUpClose() {
+			s.giveUp(s.refOf(trade), &trade.Row, &a.filing)
+		} else {
+			s.saveCancellation(s.refOf(trade), &trade.Row, &a.filing)
+		}
 	case modifyTrade:
 		s.modify(row, &trade.Row, s.refOf(trade), &a.filing)
 	}

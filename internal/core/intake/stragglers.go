@@ -56,7 +56,7 @@ func (s *Shard) takeMandates(height uint64, e machine.Entry) {
 // straggles reports whether a row that could be saved now came before something that it needs.
 func (s *Shard) straggles(row *Row, came Moment) bool {
 	mandates := s.governance.Mandates()
-	if came == (Moment{}) || row.Kind.Cancels() {
+	if came == (Moment{}) || row.Kind.Cancels() && !row.Side.GivesUpClose() {
 		return false
 	}
 	if venue := row.bundledBy(); venue != 0 && came.Mandates < mandates.Changes() {

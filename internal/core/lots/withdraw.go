@@ -15,13 +15,22 @@ import (
 )
 
 // reasons has all for which an obligation may end in its lot. A list of endings has their indexes.
-var reasons = [...]protocol.Reason{protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver, protocol.TermOver}
+var reasons = [...]protocol.Reason{protocol.Cancelled, protocol.MemberSuspended, protocol.SecurityDelisted, protocol.VenueSuspended, protocol.LastDayOver, protocol.TermOver, protocol.Defaulted}
 
 // In such a list, each index has the obligation's leg below it.
 const reasonBits = 3 + legBits
 
-// Bars says, by member, by asset and by venue, from which cycle it was last suspended or delisted, or zero. All are nil if none was.
-type Bars struct{ Members, Assets, Venues []uint64 }
+// Bars says, by member, by asset and by venue, from which cycle it was last suspended or delisted, or zero.
+// Defaults says the same of each member's default. All are nil if there was none of those.
+type Bars struct{ Members, Assets, Venues, Defaults []uint64 }
+
+// ReasonForClose is Reason for the close of a repo, which only a default rejects.
+func (b Bars) ReasonForClose(cycle uint64, o netting.Obligation) protocol.Reason {
+	if b.Defaults != nil && cycle < max(b.Defaults[o.Buyer], b.Defaults[o.Seller]) {
+		return protocol.Defaulted
+	}
+	return protocol.OK
+}
 
 // Reason says why an obligation that was saved for a cycle is rejected, if it was saved before a bar.
 // That holds even if the bar has been lifted since: a thief may have signed it.
@@ -44,7 +53,7 @@ type Withdrawal struct {
 	Bars      Bars
 	// Those also end whose last day is before this one.
 	LastBefore protocol.Date
-	// So do the opens whose closes are due at this cut-off. No bar ends a close.
+	// So do the opens whose closes are due at this cut-off. No bar but a default ends a close.
 	Next Moment
 	// RewriteIn, unless it is zero, is the cycle that writes anew each lot that loses any. Version 1 does that.
 	RewriteIn uint64
@@ -57,8 +66,12 @@ func (w *Withdrawal) reasonAmong(r *Row, cancelled []intake.Ref) protocol.Reason
 	if _, found := slices.BinarySearchFunc(cancelled, r.Ref, intake.Ref.Compare); found {
 		return protocol.Cancelled
 	}
-	switch bar := w.Bars.Reason(r.Ref.Cycle, r.Terms, r.Venue); {
-	case bar != protocol.OK && r.Repo.Leg() != protocol.CloseLeg:
+	bar := w.Bars.Reason(r.Ref.Cycle, r.Terms, r.Venue)
+	if r.Repo.Leg() == protocol.CloseLeg {
+		bar = w.Bars.ReasonForClose(r.Ref.Cycle, r.Terms)
+	}
+	switch {
+	case bar != protocol.OK:
 		return bar
 	case r.Last < w.LastBefore:
 		return protocol.LastDayOver

@@ -285,8 +285,9 @@ func (f *Feed) conditionsOf(net *protocol.Network, row *Row, batch uint64) intak
 // stands reports whether an open obligation has no cancellation at a point that is sure to win.
 // A cancellation can lose only to an earlier cycle that will try the obligation. Those are closed, so all authorities agree on their days.
 func (f *Feed) stands(net *protocol.Network, row *Row, at Point) bool {
-	if row.Leg() == protocol.CloseLeg { // No cancellation reaches it. It ends only with its open.
-		return true
+	if row.Leg() == protocol.CloseLeg { // It has a cancellation of its own only if both parties have given it up.
+		c, givenUp := intake.CancellationOf(f.source.Records, row.Ref)
+		return !givenUp || c.Batch > at.Batch || c.Cycle > max(firstTry(net, row), at.Cycle+1)
 	}
 	c, cancelled := intake.CancellationOf(f.source.Records, row.firstPart())
 	return !cancelled || c.Batch > at.Batch || c.Cycle > net.FirstCycleFrom(max(row.Ref.Cycle, at.Cycle+1), row.Timing.SettlementDate)

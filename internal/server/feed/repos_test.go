@@ -116,3 +116,18 @@ func TestAMotionEndsTheSamePartysHoldOnBothLegs(t *testing.T) {
 		wantFunding(t, w, f, "after the end of the holds of "+released, want[0], want[1])
 	}
 }
+
+func TestFundingDropsACloseThatIsGivenUpAndCountsOnNoneOfADefaulters(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "CASH", 180)
+	w.Deposit("bob", "GILT", 18)
+	f, repo := open(t, w), weekRepo(w, 0)
+	weekRepo(w, 0)
+	w.Settle()
+	w.Submit(w.OneSided(repo.RequestToGiveUp(protocol.BuyerParty, 1)))
+	wantFunding(t, w, f, "after one request", 0, 182)
+	w.Submit(w.OneSided(repo.RequestToGiveUp(protocol.SellerParty, 1)))
+	wantFunding(t, w, f, "after both", 0, 91)
+	w.Enact(protocol.Halt{}, protocol.Suspend{Member: "bob"}, protocol.DeclareDefault{Member: "bob"}, protocol.Reinstate{Member: "bob"})
+	wantFunding(t, w, f, "while a default waits for its commit", 0, 0)
+}

@@ -388,7 +388,8 @@ func (c *councilAudit) addUp(a *attempt) error {
 	holders := c.holders[c.cycle]
 	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
 	c.dates.begin(c.Network(), c.cycle)
-	c.wake(exceptions)
+	repos := newRepoBook(&c.dates, c.Network())
+	c.wake(exceptions, len(repos.defaults) > 0)
 	carried := c.carried[:0] // Each is read before its place is written.
 	c.dates.dealTurns(c.carried)
 	c.limits.begin(c.cycle)
@@ -406,7 +407,6 @@ func (c *councilAudit) addUp(a *attempt) error {
 	c.outages.rescheduled = false
 	c.findAwaited(exceptions)
 	var requeued uint64 // At most so many were tried on lent room, and failed.
-	repos := repoBook{dates: &c.dates, latest: c.Network()}
 	outcome := func(d due) error {
 		status, changed := takeStatus(exceptions, &d)
 		asSale, err := repos.take(&d, status)

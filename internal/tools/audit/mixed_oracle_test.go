@@ -41,6 +41,7 @@ type mixedTrade struct {
 	first               intake.Ref
 	holdable            bool
 	cancelledIn         uint64
+	givenUpIn           uint64
 	modifications       []mixedModification
 }
 
@@ -105,6 +106,9 @@ func (j *mixedOracle) judgeAnswers(a intake.Answered) {
 		case o.Side.Modify:
 		case o.OneSided() && o.Cancel:
 			trade.cancelledIn = cmp.Or(trade.cancelledIn, answer.Cycle)
+			if o.Side.GivesUpClose() {
+				trade.givenUpIn = cmp.Or(trade.givenUpIn, answer.Cycle)
+			}
 		default:
 			next = j.acknowledge(o, answer, a.Saved[i], next)
 		}
@@ -261,6 +265,13 @@ func (j *mixedOracle) faultOfClose(t *mixedTrade, s outcome.Status) string {
 	if t.Quantity == 0 {
 		row.Security = protocol.Cash
 	}
+	var defaultFrom uint64
+	for _, a := range net.Amendments() {
+		if c, ok := a.Motion.Changes[0].(protocol.DeclareDefault); ok && a.Cycle > t.first.Cycle && t.PartyOf(c.Member) != 0 {
+			defaultFrom = cmp.Or(defaultFrom, a.Cycle)
+		}
+	}
+	j.t.Log("ZZ", s.Reason, opening.State == outcome.Rejected)
 	switch {
 	case !s.Final():
 		return "never ends"
@@ -268,6 +279,11 @@ func (j *mixedOracle) faultOfClose(t *mixedTrade, s outcome.Status) string {
 		if s.State != outcome.Rejected || s.Cycle != opening.Cycle || s.Reason == protocol.CloseFailed {
 			return "is not rejected with its open"
 		}
+	case (s.Reason == protocol.Cancelled) != (t.givenUpIn == s.Cycle), t.givenUpIn != 0 && t.givenUpIn < s.Cycle:
+		return "does not end as its parties' requests say"
+	case defaultFrom != 0 && s.Cycle >= defaultFrom, s.Reason == protocol.Defaulted && defaultFrom == 0:
+		return "does not end as a default says"
+	case s.Cycle > opening.Cycle && (s.Reason == protocol.Cancelled || s.Reason == protocol.Defaulted):
 	case s.Cycle <= opening.Cycle, net.Cutoff(s.Cycle).Before(t.CloseTime()):
 		return "ends before its time"
 	case s.State == outcome.Settled && net.Day(s.Cycle) > lastDay:

@@ -65,6 +65,23 @@ func TestMixedHistoriesWithReposPass(t *testing.T) {
 	}
 }
 
+func TestMixedHistoriesWithACalendarAndDefaultsPass(t *testing.T) {
+	for seed := *firstMixedSeed; seed < *firstMixedSeed+*mixedSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := newMixedHistory(t, seed, func(g *protocol.Genesis) {
+				if seed%4 >= 2 {
+					g.BookTotal = 4
+				}
+			})
+			h.kinds = true
+			h.repos = true
+			h.defaults = true
+			h.play(seed%2 == 1)
+		})
+	}
+}
+
 // play writes a history, and has it judged and audited.
 func (h *mixedHistory) play(withTwins bool) {
 	for i := 0; withTwins && i < len(h.Shards); i++ {
@@ -196,6 +213,8 @@ type mixedHistory struct {
 	twins  []*diskTwin
 
 	urgentSides, kinds, repos bool
+	// defaults adds those, requests to give up closes, and changes of the calendar.
+	defaults bool
 
 	serial   uint64
 	rows     []protocol.Obligation
@@ -350,6 +369,9 @@ func (h *mixedHistory) asKind(o protocol.Obligation, kind int, saved *mixedTrade
 	case withdrawalRow:
 		return (&protocol.SideID{Identity: o.Identity, From: party, Reference: reference}).Withdrawal()
 	case requestRow:
+		if h.defaults && h.IntN(4) > 0 {
+			return o.RequestToGiveUp(party, saved.first.Cycle)
+		}
 		return o.CancellationRequest(party, saved.first.Cycle)
 	case modificationRow:
 		version := saved.versionOf(party) + anyOf[uint64](h, 0, 0, 0, 0, 1, math.MaxUint64)
@@ -433,6 +455,13 @@ func (h *mixedHistory) batches() (entries [][]byte) {
 
 func (h *mixedHistory) change() protocol.Change {
 	net, open := h.Council.Network(), h.Council.Closed()+1
+	if h.defaults && h.IntN(2) == 0 {
+		if cyd, _ := net.Member("cyd"); net.Suspended(cyd) {
+			return anyOf[protocol.Change](h, protocol.DeclareDefault{Member: "cyd"}, protocol.Reinstate{Member: "cyd"})
+		}
+		day := h.Today().AddDays(h.IntN(4))
+		return anyOf[protocol.Change](h, protocol.Suspend{Member: "cyd"}, protocol.SetWeekend{Days: 1 << h.IntN(7)}, protocol.SetHoliday{Day: day, Closed: net.IsOpenDay(day)})
+	}
 	switch h.IntN(16) {
 	case 0, 1, 2:
 		return anyOf[protocol.Change](h, protocol.Suspend{Member: "cyd"}, protocol.Reinstate{Member: "cyd"}, protocol.Reinstate{Member: "cyd"})

@@ -80,7 +80,7 @@ func (p *parking) count(net *protocol.Network, d *due, change func(sum, amount w
 }
 
 // wake puts back among the carried obligations, in the order of their Refs, all that the cycle may touch.
-func (c *councilAudit) wake(exceptions []outcome.Outcomes) {
+func (c *councilAudit) wake(exceptions []outcome.Outcomes, anyDefault bool) {
 	p, count := &c.parked, len(c.carried)
 	if len(p.all) == 0 {
 		return
@@ -97,7 +97,7 @@ func (c *councilAudit) wake(exceptions []outcome.Outcomes) {
 		holdsEnd = holdsEnd || c.dates.rules.HoldsEndingIn(c.cycle, m, m) != 0
 	}
 	for until, refs := range p.byTime {
-		if holdsEnd || until <= c.dates.cutoffMS {
+		if holdsEnd || anyDefault || until <= c.dates.cutoffMS {
 			for _, ref := range refs {
 				take(ref)
 			}

@@ -146,6 +146,9 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is an open, and is left open until its close is due": {
 			{"../../core/council/commitment.go", "if n.repo.OverAt(e.next) {", "if false {"},
 		},
+		"is a close, and is not rejected for a party's default": {
+			{"../../core/council/govern.go", "note(&last.defaults, int(m), a.Cycle)", "note(&last.defaults, int(m), 0)"},
+		},
 		"is a close, and is not rejected with its open": {
 			{"../../core/council/repos.go", "if !d.dates.anyLeg && d.withdrawn == 0 {", "if true {"},
 		},
@@ -211,6 +214,7 @@ var histories = []string{
 	"TestAHistoryAtItsDatedTotalPasses",
 	"TestAHistoryWithSidesPasses",
 	"TestAHistoryWithReposPasses",
+	"TestAHistoryWithADefaultPasses",
 	"TestAHistoryWithAnExcessPasses",
 	"TestAHistoryWithHoldsPasses",
 	"TestAHistoryWithAnOutagePasses",

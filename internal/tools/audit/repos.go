@@ -53,8 +53,29 @@ type repoBook struct {
 	// awaiting is the position after the last open, which the cycle has left with this status.
 	awaiting intake.Ref
 	open     outcome.Status
+	// defaults has, by member, the first cycle after a default that the cycle may have heeded.
+	defaults map[protocol.Member]uint64
 	// doubtful counts the closes that have failed for good, either for a bar or for netting's budget.
 	doubtful uint64
+}
+
+func newRepoBook(dates *dateBook, latest *protocol.Network) repoBook {
+	b := repoBook{dates: dates, latest: latest, defaults: map[protocol.Member]uint64{}}
+	for _, a := range slices.Backward(latest.Amendments()[dates.rules.ConfigVersion:]) { // The earliest counts.
+		for _, change := range a.Motion.Changes {
+			if declared, ok := change.(protocol.DeclareDefault); ok {
+				member, _ := latest.Member(declared.Member)
+				b.defaults[member] = a.Cycle
+			}
+		}
+	}
+	return b
+}
+
+// defaulted reports whether a party's default was enacted by the cycle's cut, and whether by its commit.
+func (b *repoBook) defaulted(d *due) (must, may bool) {
+	buyers, sellers := b.defaults[d.buyer], b.defaults[d.seller]
+	return buyers == b.dates.cycle+1 || sellers == b.dates.cycle+1, buyers+sellers > 0
 }
 
 // followsCancellation reports whether an obligation is the close of an open that the cycle has rejected as cancelled.
@@ -72,7 +93,7 @@ func (b *repoBook) take(d *due, status outcome.Status) (asSale outcome.Status, _
 	switch ends := b.dates.endsTerm(d); {
 	case d.leg == protocol.CloseLeg:
 		return b.takeClose(d, status)
-	case status.Reason == protocol.OpenRejected, status.Reason == protocol.CloseFailed, status.Paused():
+	case status.Reason == protocol.OpenRejected, status.Reason == protocol.CloseFailed, status.Reason == protocol.Defaulted, status.Paused():
 		return status, errors.New("is treated as the close of a repo, and is none")
 	case status.Reason == protocol.TermOver && (!ends || !d.deferred && !b.dates.early(d)):
 		return status, errors.New("is ended untried, and is no open that has run out of time")
@@ -87,6 +108,7 @@ func (b *repoBook) take(d *due, status outcome.Status) (asSale outcome.Status, _
 func (b *repoBook) takeClose(d *due, status outcome.Status) (asSale outcome.Status, _ error) {
 	awaits := d.ref == b.awaiting
 	unopened := awaits && b.open.State == outcome.Rejected
+	mustEnd, mayEnd := b.defaulted(d)
 	switch {
 	case unopened && (status.State != outcome.Rejected || status.Reason != protocol.OpenRejected && status.Reason != protocol.Cancelled):
 		return status, errors.New("is a close, and is not rejected with its open")
@@ -94,6 +116,11 @@ func (b *repoBook) takeClose(d *due, status outcome.Status) (asSale outcome.Stat
 		return status, nil
 	case awaits && (status.State != outcome.Waiting || !b.dates.early(d)):
 		return status, errors.New("is a close, and is due or ended before its open has settled in an earlier cycle")
+	case status.State == outcome.Rejected && (status.Reason == protocol.Cancelled || status.Reason == protocol.Defaulted && mayEnd):
+		status.Reason = protocol.Cancelled // The caller holds a true cancellation against the shard's.
+		return status, nil
+	case mustEnd:
+		return status, errors.New("is a close, and is not rejected for a party's default")
 	case status.State == outcome.Rejected && status.Reason != protocol.CloseFailed:
 		return status, errors.New("is a close, and is rejected untried, though its open has settled")
 	case status.State == outcome.Waiting, d.deferred && !status.Final():

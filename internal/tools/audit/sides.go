@@ -16,6 +16,7 @@ const (
 	keyKeptSide    = 'K' // a side that was left unmatched, as its sender signed it
 	keyEndedSide   = 'E' // a side that has been withdrawn, or a forward one that has been matched
 	keyMatchedSide = 'M' // any other side that has been matched
+	keyGivenUp     = 'G' // both have given up its close
 	keyRequested   = 'Q' // a party has asked to cancel a trade
 )
 
@@ -124,7 +125,7 @@ func (s *shardAudit) consentToCancel(o *protocol.Obligation, answer protocol.Ans
 	if answer.Reason == protocol.CancellationRequested {
 		s.noteOnce(sideRecord(keyRequested, o.SideID()), nil)
 	}
-	other := protocol.SideID{Identity: o.Identity, From: o.Side.From.Other()}
+	other := protocol.SideID{Identity: o.Identity, From: o.Side.From.Other(), Reference: o.Side.Reference}
 	if answer.Reason != protocol.OK || !s.has(sideRecord(keyRequested, other)) {
 		// A request is also acknowledged if the trade was cancelled before. If it was not, then the audit's books lack a
 		// cancellation that the council is handed, and the audit of the council reports that.
@@ -133,6 +134,16 @@ func (s *shardAudit) consentToCancel(o *protocol.Obligation, answer protocol.Ans
 	parts, saved := machine.Lookup(s.notes(), o.Identity.Append([]byte{keySaved}), func(r *wire.Reader) uint8 { return readSavedTrade(r).shape })
 	if !saved {
 		return nil, fmt.Errorf("%s is cancelled, and was never saved", describe(o))
+	}
+	if o.Side.GivesUpClose() {
+		parts = 2
+		givenUp, rules := o.Identity.Append([]byte{keyGivenUp}), s.Network().ForCycle(s.cycle, nil)
+		buyer, _ := rules.Member(o.Buyer)
+		seller, _ := rules.Member(o.Seller)
+		if !s.has(givenUp) && rules.Bars(buyer, seller, protocol.Cash) != protocol.OK {
+			return nil, fmt.Errorf("the close of %s is given up during a suspension", describe(o))
+		}
+		s.noteOnce(givenUp, nil)
 	}
 	return &protocol.Obligation{Identity: o.Identity, Terms: protocol.Terms{Shape: parts}, Cancel: true}, nil
 }

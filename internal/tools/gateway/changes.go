@@ -54,7 +54,7 @@ func (g *Gateway) barChange(t target, mayHaveActed func(*finding) bool) sender {
 
 func tooLate(s client.Status) *gw.Result {
 	if s.IsRepo() {
-		return result(refused, alreadyEnded, fmt.Sprintf("The repo's open is %s, and nothing can hold or cancel a close.", s.Parts[0].State))
+		return result(refused, alreadyEnded, fmt.Sprintf("The repo's open is %s, and nothing can hold or cancel a close. Both parties can give it up.", s.Parts[0].State))
 	}
 	return result(refused, alreadyEnded, fmt.Sprintf("The trade has ended: it is %s.", s.State))
 }

@@ -53,7 +53,7 @@ func (g *Gateway) repeatRevocation(m protocol.Mandate) sender {
 }
 
 func awaitsNumber(o *order) bool {
-	return o.approval && o.fresh && o.entry.Unsent()
+	return o.approval && o.mandate != nil && o.fresh && o.entry.Unsent()
 }
 
 // numberMandates notes where the network stands when mandates are instructed, so that a late approval undoes nothing that

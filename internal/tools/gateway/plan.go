@@ -69,6 +69,8 @@ func (g *Gateway) plan(in *gw.Instruction) (p plan, _ error) {
 		p = g.planChange(f, kind.NotUrgent, urgentMark, false)
 	case *gw.Instruction_Cancel:
 		p = g.planCancel(f, kind.Cancel)
+	case *gw.Instruction_GiveUpClose:
+		p = g.planGivingUp(f, kind.GiveUpClose)
 	case *gw.Instruction_Mandate:
 		p = g.planMandate(f, kind.Mandate)
 	case *gw.Instruction_RevokeMandate:

@@ -41,6 +41,7 @@ type Instruction struct {
 	//	*Instruction_Guarantee
 	//	*Instruction_Draw
 	//	*Instruction_ReleaseReservation
+	//	*Instruction_GiveUpClose
 	Kind isInstruction_Kind `protobuf_oneof:"kind"`
 	// The client account for which it is given, or empty for the firm's own holdings. That account is then the buyer, the seller or the payer.
 	// A change whose target is only a reference needs none, if the gateway has that instruction or it is in the same call.
@@ -219,6 +220,15 @@ func (x *Instruction) GetReleaseReservation() *Reservation {
 	return nil
 }
 
+func (x *Instruction) GetGiveUpClose() *Target {
+	if x != nil {
+		if x, ok := x.Kind.(*Instruction_GiveUpClose); ok {
+			return x.GiveUpClose
+		}
+	}
+	return nil
+}
+
 func (x *Instruction) GetAccount() string {
 	if x != nil {
 		return x.Account
@@ -296,6 +306,12 @@ type Instruction_ReleaseReservation struct {
 	ReleaseReservation *Reservation `protobuf:"bytes,15,opt,name=release_reservation,json=releaseReservation,proto3,oneof"`
 }
 
+type Instruction_GiveUpClose struct {
+	// Asks to cancel the close of a repo, which is named without a reference. Once the counterparty has asked too, each
+	// keeps what the open gave it. It always awaits approval.
+	GiveUpClose *Target `protobuf:"bytes,20,opt,name=give_up_close,json=giveUpClose,proto3,oneof"`
+}
+
 func (*Instruction_Side) isInstruction_Kind() {}
 
 func (*Instruction_Trade) isInstruction_Kind() {}
@@ -323,6 +339,8 @@ func (*Instruction_Guarantee) isInstruction_Kind() {}
 func (*Instruction_Draw) isInstruction_Kind() {}
 
 func (*Instruction_ReleaseReservation) isInstruction_Kind() {}
+
+func (*Instruction_GiveUpClose) isInstruction_Kind() {}
 
 type Trade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4579,7 +4597,7 @@ var File_korvane_gateway_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	" korvane/gateway/v1/gateway.proto\x12\x12korvane.gateway.v1\"\xe9\x06\n" +
+	" korvane/gateway/v1/gateway.proto\x12\x12korvane.gateway.v1\"\xab\a\n" +
 	"\vInstruction\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12/\n" +
 	"\x04side\x18\x02 \x01(\v2\x19.korvane.gateway.v1.TradeH\x00R\x04side\x121\n" +
@@ -4597,7 +4615,8 @@ const file_korvane_gateway_v1_gateway_proto_rawDesc = "" +
 	"\x06margin\x18\f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x06margin\x12?\n" +
 	"\tguarantee\x18\r \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\tguarantee\x125\n" +
 	"\x04draw\x18\x0e \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x04draw\x12R\n" +
-	"\x13release_reservation\x18\x0f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x12releaseReservation\x12\x18\n" +
+	"\x13release_reservation\x18\x0f \x01(\v2\x1f.korvane.gateway.v1.ReservationH\x00R\x12releaseReservation\x12@\n" +
+	"\rgive_up_close\x18\x14 \x01(\v2\x1a.korvane.gateway.v1.TargetH\x00R\vgiveUpClose\x12\x18\n" +
 	"\aaccount\x18\x1e \x01(\tR\aaccountB\x06\n" +
 	"\x04kind\"\xd7\x04\n" +
 	"\x05Trade\x12\x1d\n" +
@@ -5042,95 +5061,96 @@ var file_korvane_gateway_v1_gateway_proto_depIdxs = []int32{
 	5,  // 10: korvane.gateway.v1.Instruction.guarantee:type_name -> korvane.gateway.v1.Reservation
 	5,  // 11: korvane.gateway.v1.Instruction.draw:type_name -> korvane.gateway.v1.Reservation
 	5,  // 12: korvane.gateway.v1.Instruction.release_reservation:type_name -> korvane.gateway.v1.Reservation
-	0,  // 13: korvane.gateway.v1.Record.instruction:type_name -> korvane.gateway.v1.Instruction
-	6,  // 14: korvane.gateway.v1.Record.result:type_name -> korvane.gateway.v1.Result
-	1,  // 15: korvane.gateway.v1.Status.trade:type_name -> korvane.gateway.v1.Trade
-	8,  // 16: korvane.gateway.v1.Status.parts:type_name -> korvane.gateway.v1.Status
-	0,  // 17: korvane.gateway.v1.InstructRequest.instructions:type_name -> korvane.gateway.v1.Instruction
-	6,  // 18: korvane.gateway.v1.InstructResponse.results:type_name -> korvane.gateway.v1.Result
-	6,  // 19: korvane.gateway.v1.ApproveResponse.result:type_name -> korvane.gateway.v1.Result
-	6,  // 20: korvane.gateway.v1.DeclineResponse.result:type_name -> korvane.gateway.v1.Result
-	6,  // 21: korvane.gateway.v1.AcceptRedemptionResponse.result:type_name -> korvane.gateway.v1.Result
-	1,  // 22: korvane.gateway.v1.AcceptRedemptionResponse.side:type_name -> korvane.gateway.v1.Trade
-	2,  // 23: korvane.gateway.v1.FindRequest.target:type_name -> korvane.gateway.v1.Target
-	7,  // 24: korvane.gateway.v1.FindResponse.record:type_name -> korvane.gateway.v1.Record
-	8,  // 25: korvane.gateway.v1.FindResponse.status:type_name -> korvane.gateway.v1.Status
-	8,  // 26: korvane.gateway.v1.SearchTradesResponse.trades:type_name -> korvane.gateway.v1.Status
-	7,  // 27: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
-	8,  // 28: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
-	8,  // 29: korvane.gateway.v1.ListCancellationRequestsResponse.trades:type_name -> korvane.gateway.v1.Status
-	28, // 30: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
-	28, // 31: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
-	8,  // 32: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
-	8,  // 33: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
-	31, // 34: korvane.gateway.v1.Credit.lines:type_name -> korvane.gateway.v1.CreditLine
-	32, // 35: korvane.gateway.v1.GetCreditResponse.lending:type_name -> korvane.gateway.v1.Credit
-	32, // 36: korvane.gateway.v1.GetCreditResponse.borrowing:type_name -> korvane.gateway.v1.Credit
-	35, // 37: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
-	8,  // 38: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
-	8,  // 39: korvane.gateway.v1.FeedEvent.status:type_name -> korvane.gateway.v1.Status
-	41, // 40: korvane.gateway.v1.FeedEvent.payment:type_name -> korvane.gateway.v1.Payment
-	40, // 41: korvane.gateway.v1.ReadFeedResponse.events:type_name -> korvane.gateway.v1.FeedEvent
-	3,  // 42: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
-	44, // 43: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
-	5,  // 44: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
-	5,  // 45: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
-	63, // 46: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
-	2,  // 47: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
-	0,  // 48: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
-	57, // 49: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
-	57, // 50: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
-	9,  // 51: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
-	11, // 52: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
-	13, // 53: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
-	15, // 54: korvane.gateway.v1.GatewayService.AcceptRedemption:input_type -> korvane.gateway.v1.AcceptRedemptionRequest
-	17, // 55: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
-	19, // 56: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
-	21, // 57: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
-	23, // 58: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
-	25, // 59: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
-	27, // 60: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
-	30, // 61: korvane.gateway.v1.GatewayService.GetCredit:input_type -> korvane.gateway.v1.GetCreditRequest
-	34, // 62: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
-	37, // 63: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
-	39, // 64: korvane.gateway.v1.GatewayService.ReadFeed:input_type -> korvane.gateway.v1.ReadFeedRequest
-	43, // 65: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
-	46, // 66: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
-	48, // 67: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
-	50, // 68: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
-	52, // 69: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
-	54, // 70: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
-	56, // 71: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
-	59, // 72: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
-	61, // 73: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
-	10, // 74: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
-	12, // 75: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
-	14, // 76: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
-	16, // 77: korvane.gateway.v1.GatewayService.AcceptRedemption:output_type -> korvane.gateway.v1.AcceptRedemptionResponse
-	18, // 78: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
-	20, // 79: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
-	22, // 80: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
-	24, // 81: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
-	26, // 82: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
-	29, // 83: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
-	33, // 84: korvane.gateway.v1.GatewayService.GetCredit:output_type -> korvane.gateway.v1.GetCreditResponse
-	36, // 85: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
-	38, // 86: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
-	42, // 87: korvane.gateway.v1.GatewayService.ReadFeed:output_type -> korvane.gateway.v1.ReadFeedResponse
-	45, // 88: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
-	47, // 89: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
-	49, // 90: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
-	51, // 91: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
-	53, // 92: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
-	55, // 93: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
-	58, // 94: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
-	60, // 95: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
-	62, // 96: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
-	74, // [74:97] is the sub-list for method output_type
-	51, // [51:74] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	2,  // 13: korvane.gateway.v1.Instruction.give_up_close:type_name -> korvane.gateway.v1.Target
+	0,  // 14: korvane.gateway.v1.Record.instruction:type_name -> korvane.gateway.v1.Instruction
+	6,  // 15: korvane.gateway.v1.Record.result:type_name -> korvane.gateway.v1.Result
+	1,  // 16: korvane.gateway.v1.Status.trade:type_name -> korvane.gateway.v1.Trade
+	8,  // 17: korvane.gateway.v1.Status.parts:type_name -> korvane.gateway.v1.Status
+	0,  // 18: korvane.gateway.v1.InstructRequest.instructions:type_name -> korvane.gateway.v1.Instruction
+	6,  // 19: korvane.gateway.v1.InstructResponse.results:type_name -> korvane.gateway.v1.Result
+	6,  // 20: korvane.gateway.v1.ApproveResponse.result:type_name -> korvane.gateway.v1.Result
+	6,  // 21: korvane.gateway.v1.DeclineResponse.result:type_name -> korvane.gateway.v1.Result
+	6,  // 22: korvane.gateway.v1.AcceptRedemptionResponse.result:type_name -> korvane.gateway.v1.Result
+	1,  // 23: korvane.gateway.v1.AcceptRedemptionResponse.side:type_name -> korvane.gateway.v1.Trade
+	2,  // 24: korvane.gateway.v1.FindRequest.target:type_name -> korvane.gateway.v1.Target
+	7,  // 25: korvane.gateway.v1.FindResponse.record:type_name -> korvane.gateway.v1.Record
+	8,  // 26: korvane.gateway.v1.FindResponse.status:type_name -> korvane.gateway.v1.Status
+	8,  // 27: korvane.gateway.v1.SearchTradesResponse.trades:type_name -> korvane.gateway.v1.Status
+	7,  // 28: korvane.gateway.v1.ListOpenResponse.records:type_name -> korvane.gateway.v1.Record
+	8,  // 29: korvane.gateway.v1.ListSidesResponse.sides:type_name -> korvane.gateway.v1.Status
+	8,  // 30: korvane.gateway.v1.ListCancellationRequestsResponse.trades:type_name -> korvane.gateway.v1.Status
+	28, // 31: korvane.gateway.v1.GetFundingResponse.needs:type_name -> korvane.gateway.v1.Need
+	28, // 32: korvane.gateway.v1.GetFundingResponse.later:type_name -> korvane.gateway.v1.Need
+	8,  // 33: korvane.gateway.v1.GetFundingResponse.at_risk:type_name -> korvane.gateway.v1.Status
+	8,  // 34: korvane.gateway.v1.GetFundingResponse.held:type_name -> korvane.gateway.v1.Status
+	31, // 35: korvane.gateway.v1.Credit.lines:type_name -> korvane.gateway.v1.CreditLine
+	32, // 36: korvane.gateway.v1.GetCreditResponse.lending:type_name -> korvane.gateway.v1.Credit
+	32, // 37: korvane.gateway.v1.GetCreditResponse.borrowing:type_name -> korvane.gateway.v1.Credit
+	35, // 38: korvane.gateway.v1.GetPositionsResponse.positions:type_name -> korvane.gateway.v1.Position
+	8,  // 39: korvane.gateway.v1.ListOutcomesResponse.outcomes:type_name -> korvane.gateway.v1.Status
+	8,  // 40: korvane.gateway.v1.FeedEvent.status:type_name -> korvane.gateway.v1.Status
+	41, // 41: korvane.gateway.v1.FeedEvent.payment:type_name -> korvane.gateway.v1.Payment
+	40, // 42: korvane.gateway.v1.ReadFeedResponse.events:type_name -> korvane.gateway.v1.FeedEvent
+	3,  // 43: korvane.gateway.v1.MandateStatus.mandate:type_name -> korvane.gateway.v1.Mandate
+	44, // 44: korvane.gateway.v1.ListMandatesResponse.mandates:type_name -> korvane.gateway.v1.MandateStatus
+	5,  // 45: korvane.gateway.v1.ListReservationsResponse.margins:type_name -> korvane.gateway.v1.Reservation
+	5,  // 46: korvane.gateway.v1.ListReservationsResponse.guarantees:type_name -> korvane.gateway.v1.Reservation
+	63, // 47: korvane.gateway.v1.GetStatementResponse.files:type_name -> korvane.gateway.v1.GetStatementResponse.FilesEntry
+	2,  // 48: korvane.gateway.v1.GetProofRequest.target:type_name -> korvane.gateway.v1.Target
+	0,  // 49: korvane.gateway.v1.Event.instruction:type_name -> korvane.gateway.v1.Instruction
+	57, // 50: korvane.gateway.v1.GetLogResponse.events:type_name -> korvane.gateway.v1.Event
+	57, // 51: korvane.gateway.v1.ListTurnedAwayResponse.events:type_name -> korvane.gateway.v1.Event
+	9,  // 52: korvane.gateway.v1.GatewayService.Instruct:input_type -> korvane.gateway.v1.InstructRequest
+	11, // 53: korvane.gateway.v1.GatewayService.Approve:input_type -> korvane.gateway.v1.ApproveRequest
+	13, // 54: korvane.gateway.v1.GatewayService.Decline:input_type -> korvane.gateway.v1.DeclineRequest
+	15, // 55: korvane.gateway.v1.GatewayService.AcceptRedemption:input_type -> korvane.gateway.v1.AcceptRedemptionRequest
+	17, // 56: korvane.gateway.v1.GatewayService.Find:input_type -> korvane.gateway.v1.FindRequest
+	19, // 57: korvane.gateway.v1.GatewayService.SearchTrades:input_type -> korvane.gateway.v1.SearchTradesRequest
+	21, // 58: korvane.gateway.v1.GatewayService.ListOpen:input_type -> korvane.gateway.v1.ListOpenRequest
+	23, // 59: korvane.gateway.v1.GatewayService.ListSides:input_type -> korvane.gateway.v1.ListSidesRequest
+	25, // 60: korvane.gateway.v1.GatewayService.ListCancellationRequests:input_type -> korvane.gateway.v1.ListCancellationRequestsRequest
+	27, // 61: korvane.gateway.v1.GatewayService.GetFunding:input_type -> korvane.gateway.v1.GetFundingRequest
+	30, // 62: korvane.gateway.v1.GatewayService.GetCredit:input_type -> korvane.gateway.v1.GetCreditRequest
+	34, // 63: korvane.gateway.v1.GatewayService.GetPositions:input_type -> korvane.gateway.v1.GetPositionsRequest
+	37, // 64: korvane.gateway.v1.GatewayService.ListOutcomes:input_type -> korvane.gateway.v1.ListOutcomesRequest
+	39, // 65: korvane.gateway.v1.GatewayService.ReadFeed:input_type -> korvane.gateway.v1.ReadFeedRequest
+	43, // 66: korvane.gateway.v1.GatewayService.ListMandates:input_type -> korvane.gateway.v1.ListMandatesRequest
+	46, // 67: korvane.gateway.v1.GatewayService.ListReservations:input_type -> korvane.gateway.v1.ListReservationsRequest
+	48, // 68: korvane.gateway.v1.GatewayService.GetStatement:input_type -> korvane.gateway.v1.GetStatementRequest
+	50, // 69: korvane.gateway.v1.GatewayService.GetProof:input_type -> korvane.gateway.v1.GetProofRequest
+	52, // 70: korvane.gateway.v1.GatewayService.RenewProof:input_type -> korvane.gateway.v1.RenewProofRequest
+	54, // 71: korvane.gateway.v1.GatewayService.GetCycle:input_type -> korvane.gateway.v1.GetCycleRequest
+	56, // 72: korvane.gateway.v1.GatewayService.GetLog:input_type -> korvane.gateway.v1.GetLogRequest
+	59, // 73: korvane.gateway.v1.GatewayService.ListTurnedAway:input_type -> korvane.gateway.v1.ListTurnedAwayRequest
+	61, // 74: korvane.gateway.v1.GatewayService.GetInfo:input_type -> korvane.gateway.v1.GetInfoRequest
+	10, // 75: korvane.gateway.v1.GatewayService.Instruct:output_type -> korvane.gateway.v1.InstructResponse
+	12, // 76: korvane.gateway.v1.GatewayService.Approve:output_type -> korvane.gateway.v1.ApproveResponse
+	14, // 77: korvane.gateway.v1.GatewayService.Decline:output_type -> korvane.gateway.v1.DeclineResponse
+	16, // 78: korvane.gateway.v1.GatewayService.AcceptRedemption:output_type -> korvane.gateway.v1.AcceptRedemptionResponse
+	18, // 79: korvane.gateway.v1.GatewayService.Find:output_type -> korvane.gateway.v1.FindResponse
+	20, // 80: korvane.gateway.v1.GatewayService.SearchTrades:output_type -> korvane.gateway.v1.SearchTradesResponse
+	22, // 81: korvane.gateway.v1.GatewayService.ListOpen:output_type -> korvane.gateway.v1.ListOpenResponse
+	24, // 82: korvane.gateway.v1.GatewayService.ListSides:output_type -> korvane.gateway.v1.ListSidesResponse
+	26, // 83: korvane.gateway.v1.GatewayService.ListCancellationRequests:output_type -> korvane.gateway.v1.ListCancellationRequestsResponse
+	29, // 84: korvane.gateway.v1.GatewayService.GetFunding:output_type -> korvane.gateway.v1.GetFundingResponse
+	33, // 85: korvane.gateway.v1.GatewayService.GetCredit:output_type -> korvane.gateway.v1.GetCreditResponse
+	36, // 86: korvane.gateway.v1.GatewayService.GetPositions:output_type -> korvane.gateway.v1.GetPositionsResponse
+	38, // 87: korvane.gateway.v1.GatewayService.ListOutcomes:output_type -> korvane.gateway.v1.ListOutcomesResponse
+	42, // 88: korvane.gateway.v1.GatewayService.ReadFeed:output_type -> korvane.gateway.v1.ReadFeedResponse
+	45, // 89: korvane.gateway.v1.GatewayService.ListMandates:output_type -> korvane.gateway.v1.ListMandatesResponse
+	47, // 90: korvane.gateway.v1.GatewayService.ListReservations:output_type -> korvane.gateway.v1.ListReservationsResponse
+	49, // 91: korvane.gateway.v1.GatewayService.GetStatement:output_type -> korvane.gateway.v1.GetStatementResponse
+	51, // 92: korvane.gateway.v1.GatewayService.GetProof:output_type -> korvane.gateway.v1.GetProofResponse
+	53, // 93: korvane.gateway.v1.GatewayService.RenewProof:output_type -> korvane.gateway.v1.RenewProofResponse
+	55, // 94: korvane.gateway.v1.GatewayService.GetCycle:output_type -> korvane.gateway.v1.GetCycleResponse
+	58, // 95: korvane.gateway.v1.GatewayService.GetLog:output_type -> korvane.gateway.v1.GetLogResponse
+	60, // 96: korvane.gateway.v1.GatewayService.ListTurnedAway:output_type -> korvane.gateway.v1.ListTurnedAwayResponse
+	62, // 97: korvane.gateway.v1.GatewayService.GetInfo:output_type -> korvane.gateway.v1.GetInfoResponse
+	75, // [75:98] is the sub-list for method output_type
+	52, // [52:75] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_korvane_gateway_v1_gateway_proto_init() }
@@ -5153,6 +5173,7 @@ func file_korvane_gateway_v1_gateway_proto_init() {
 		(*Instruction_Guarantee)(nil),
 		(*Instruction_Draw)(nil),
 		(*Instruction_ReleaseReservation)(nil),
+		(*Instruction_GiveUpClose)(nil),
 	}
 	file_korvane_gateway_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{}
 	file_korvane_gateway_v1_gateway_proto_msgTypes[48].OneofWrappers = []any{

@@ -47,6 +47,7 @@ const kinds = {
   hold: t => `Hold ${describeTarget(t)}`, release: t => `Release ${describeTarget(t)}`, cancel: t => `Cancel ${describeTarget(t)}`,
   urgent: t => `Mark as urgent ${describeTarget(t)}`, notUrgent: t => `Mark as not urgent ${describeTarget(t)}`,
   mandate: (m, info) => `Let ${m.venue} send our trades, for cash of ${money(m.cash, info)} and a face amount of ${money(m.face, info)}, and after an outage up to ${m.allowance ?? 288} times that besides`,
+  giveUpClose: t => `GIVE UP the close of the repo ${describeTarget(t)}: nothing is returned or repaid`,
   revokeMandate: venue => `Revoke the mandate of ${venue}`,
   transfer: (t, info) => `Transfer ${goods(t, info)} to ${t.to}`,
   margin: (r, info) => `Reserve ${goods(r, info)} as margin for ${r.beneficiary}`,
