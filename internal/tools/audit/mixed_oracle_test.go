@@ -271,7 +271,6 @@ func (j *mixedOracle) faultOfClose(t *mixedTrade, s outcome.Status) string {
 			defaultFrom = cmp.Or(defaultFrom, a.Cycle)
 		}
 	}
-	j.t.Log("ZZ", s.Reason, opening.State == outcome.Rejected)
 	switch {
 	case !s.Final():
 		return "never ends"
