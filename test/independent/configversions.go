@@ -44,6 +44,7 @@ const (
 	setWeekend          = 71 // So do these.
 	setHoliday          = 72
 	setOwner            = 73
+	declareDefault      = 74
 )
 
 // changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, a successor with its consent,
@@ -61,7 +62,7 @@ var changeKinds = [...]struct{ name, fields string }{
 	setTotal:   {"total", "wu"},
 	setOwner:   {"owner", "t"},
 	setVersion: {"protocol version", "t"}, recoverGroup: {"recovery", "t"}, shutOut: {"shut out", "t"},
-	setWeekend: {"weekend", "t"}, setHoliday: {"holiday", "t"},
+	setWeekend: {"weekend", "t"}, setHoliday: {"holiday", "t"}, declareDefault: {"default", "t"},
 }
 
 type change struct {
@@ -277,6 +278,8 @@ func (n *network) after(old *configVersion, m motion, since uint64) (*configVers
 			ed.repairs++
 			ed.baseCycle = since - 1
 			ed.baseMS = cutoff - ed.cycleMS
+		case declareDefault:
+			possible = ed.barred[c.defaulter()]
 		case setWeekend, setHoliday:
 			possible = ed.changeCalendar(c)
 		case releaseReservations:

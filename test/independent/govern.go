@@ -166,6 +166,8 @@ func (r *run) admitAndList(dice *rand.Rand) {
 func (r *run) barAndLift(dice *rand.Rand) {
 	ward, carry := pick(dice, wards), r.known().latest().carry
 	holiday := r.lateHoliday()
+	declaration, awaitClose := r.lendBeforeDefault(dice, ward)
+	defer awaitClose()
 	r.enact(r.ctx, dice, holiday.with(1, change{kind: setCarry, number: 1000})...)
 	saved := []*pb.Obligation{r.obligation(ward, rich[1], securities[0], 1, 1<<50), r.obligation(rich[1], rich[2], wardBond, 1<<50, 1)}
 	saved = append(saved, r.forLater(r.obligation(ward, rich[1], securities[0], 1, 1)), r.forLater(r.obligation(rich[1], rich[2], wardBond, 1, 1)))
@@ -177,7 +179,7 @@ func (r *run) barAndLift(dice *rand.Rand) {
 	r.submit(ward, slices.Concat(saved, refused)...)
 	r.request(r.reservation(dice, ward, cash, 1))
 	sleep(r.ctx, upTo(dice, cycle))
-	r.enact(r.ctx, dice, holiday.with(3, change{kind: reinstate, name: ward}, change{kind: list, name: wardBond, number: wardFaceValue})...)
+	r.enact(r.ctx, dice, holiday.with(3, append(declaration, change{kind: reinstate, name: ward}, change{kind: list, name: wardBond, number: wardFaceValue})...)...)
 	holiday.after()
 	r.submit(ward, append(refused, r.obligation(rich[1], rich[2], securities[0], 1, 1))...)
 }
@@ -217,7 +219,11 @@ func (r *run) haltAndResume(dice *rand.Rand) {
 	r.submit(rich[1], r.obligation(rich[1], rich[2], securities[0], 1, 1), r.obligation(rich[1], ward, securities[0], 1, 1))
 	r.insist(r.ctx, groups[council], 3, 3, &pb.GetCycleRequest{Pass: r.authToken(rich[0], council), Cycle: cut})
 	// What waits is struck, though the bar is lifted before it is due.
-	r.enact(r.ctx, dice, change{kind: suspend, name: ward})
+	bars := []change{{kind: suspend, name: ward}}
+	if r.mayDefault(ward) {
+		bars = append(bars, declarationAgainst(ward))
+	}
+	r.enact(r.ctx, dice, bars...)
 	r.enact(r.ctx, dice, change{kind: reinstate, name: ward}, change{kind: resume})
 }
 

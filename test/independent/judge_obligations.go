@@ -412,5 +412,5 @@ func (j *judge) ending(t *trade) {
 // struck reports whether an obligation was rejected untried.
 func struck(s *pb.Status) bool {
 	return s.State == pb.Status_STATE_REJECTED && (isBar(s.Refusal.GetReason()) ||
-		slices.Contains([]string{"CANCELLED", "OVER_MANDATE", "OPEN_REJECTED", "TERM_OVER"}, s.Refusal.GetReason()))
+		slices.Contains([]string{"CANCELLED", "OVER_MANDATE", "OPEN_REJECTED", "TERM_OVER", "DEFAULTED"}, s.Refusal.GetReason()))
 }

@@ -73,8 +73,8 @@ func (j *judge) closeEnding(t *trade) {
 		j.hold(reposClose, "the cycle that rejects an open rejects its close", s.Cycle == opened.Cycle && reason == want, o, s, "after", opened)
 		return
 	}
-	j.hold(reposClose, "once its open has settled, a close settles at its time or later, or fails on its last day",
-		j.closeDue(o, s.Cycle) && (s.State == pb.Status_STATE_SETTLED || reason == "CLOSE_FAILED" && j.endsLastDay(t, s.Cycle)), o, s)
+	j.hold(reposClose, "once its open has settled, a close settles at its time or later, fails on its last day, or ends by a default",
+		j.endsByDefault(t) || j.closeDue(o, s.Cycle) && (s.State == pb.Status_STATE_SETTLED || reason == "CLOSE_FAILED" && j.endsLastDay(t, s.Cycle)), o, s)
 	j.saw(reposClose, "a close settled though both parties had cancelled the repo", t.open.cancelled.cycle != 0 && t.open.cancelled.cycle <= s.Cycle)
 	j.saw(reposClose, "a close settled though a party held the repo", j.heldBy(t.open, s.Cycle) != 0)
 	for cycle := t.first; cycle <= s.Cycle; cycle++ {

@@ -91,10 +91,15 @@ func followPage(t *testing.T, path, before, after string) {
 	}
 }
 
+// patient is for a loaded host, which may need longer than a person would wait.
+const patient = `korvane() { case $1 in up) exec korvane "$@";; keygen|verify) command korvane "$@";; *) command korvane "$@" --timeout 2m;; esac; }`
+
 func TestTheGuide(t *testing.T) {
-	// A loaded host may need longer than a person would wait.
-	const patient = `korvane() { case $1 in up) exec korvane "$@";; keygen|verify) command korvane "$@";; *) command korvane "$@" --timeout 2m;; esac; }`
 	followPage(t, "../../docs/members/GUIDE.md", patient, "")
+}
+
+func TestTheDrillOfADefault(t *testing.T) {
+	followPage(t, "../../docs/operators/DEFAULT.md", patient, "")
 }
 
 // TestTheReadmesFirstTrade follows the one block of the README that starts a network, with a program that is already built.

@@ -71,3 +71,32 @@ func TestReposGoThroughGateways(t *testing.T) {
 		logIn(t, borrower, "olive").shows("#approvals", "as a REPO: get the bonds back and pay 900.00 EUR at "+later)
 	})
 }
+
+func TestACloseIsGivenUpThroughAGatewayAndACommand(t *testing.T) {
+	t.Parallel()
+	c := create(t, localnet.Options{})
+	c.start(0)
+	m := plainMarket(c)
+	m.listParties()
+	c.mint(protocol.TitleNet, bob, bond, 2)
+	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 20_00)
+	lender, borrower := m.gatewayWith(ada, hung), m.gatewayWith(bob, hung)
+	later := time.Now().UTC().AddDate(0, 0, 7).Format(time.DateOnly)
+	terms := m.terms(ada, 2, "20.00", `"tradeId": "R1"`, fmt.Sprintf(`"closeDate": %q`, later), `"closeCash": "20.05"`)
+	borrower.instruct("R1", "side", terms, "saved UNMATCHED")
+	lender.instruct("R1", "side", terms, "saved")
+	await(t, "the repo to open", func() bool {
+		parts := lender.find("R1").Status.GetParts()
+		return len(parts) == 2 && parts[0].State == "settled"
+	})
+
+	repo := fmt.Sprintf(`{"tradeDate": %q, "buyer": %q, "seller": %q, "tradeId": "R1"}`, m.today, ada, bob)
+	lender.instruct("UNCLEAR", "giveUpClose", named("R1"), "refused BAD_FIELD")
+	lender.instruct("GIVE", "giveUpClose", repo, "awaiting_approval SECOND_PERSON")
+	giveUp := []string{"request-cancel", "--give-up-close", "--timeout=2m", "--member", bob, "--buyer", ada, "--seller", bob, "--trade-id", "R1", "--trade-date", strings.ReplaceAll(m.today, "-", "")}
+	c.prints(0, "CANCELLATION_REQUESTED", giveUp...)
+	lender.approve("GIVE", "saved CANCELLED")
+	c.prints(0, "cancelled", giveUp...)
+	await(t, "the close to end", func() bool { return borrower.find("R1").Status.Parts[1].Reason == "CANCELLED" })
+	lender.answers("GET", "iso20022?reference=R1&part=2", "", 200, "sese.024", "CANI")
+}
