@@ -146,6 +146,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [130 The calendar](130-the-calendar.md) | Closed days decide only what is new, and a forward side has a lasting copy |
 | [128 Client accounts](128-client-accounts.md) | An account is a member with an owner and its own key, and room is counted by firm | A label on each row; keys derived from the firm's seed (both reasoned) | Sixteen accounts get exactly the room of none, and a plain row costs the same | c247fc8b |
 | [129 Accounts at the gateway](129-accounts-at-the-gateway.md) | One folder, with a view for each account, and references that are the firm's | A folder for each account (reasoned) | 1,000 sides over 17 accounts take 215 ms, against 108 for one | cd19fa55 |
+| [131 Default](131-default.md) | A default is one more kind of bar, and a close is given up by two requests that also cancel its open |
 | [132 Coupons and redemptions](132-coupons-and-redemptions.md) | Read holders from their own journals, name a coupon by its date and fix its terms, and redeem by purchase | An index by security; ids from the record cycle; postings in bulk | 6,000 holders are paid in 0.8 s. The quota of first payments was the limit | |
 | [134 Automatic credit](134-automatic-credit.md) | Count each loan in the folder until the network shows its end, and send its side as an ordinary instruction | Netting a roll against its close; a second look in each cycle | A roll needs room in the limit twice | |
 | [132 Coupons and redemptions](132-coupons-and-redemptions.md) | Read holders from their own journals, name a coupon by its date and fix its terms, and redeem by purchase | An index by security; ids from the record cycle; postings in bulk | 6,000 holders are paid in 0.8 s. The quota of first payments was the limit | c528c4ef |
