@@ -138,9 +138,9 @@ func parse(net *protocol.Network, data []byte) (parsed, error) {
 		end := len(data) - r.Len()
 		p.Bundles = wire.List(r, minBundleSize, readBundle)
 		if !r.Failed() {
-			named = p.readRows(nameCountsOf(net), int(count), end-size, end, r)
+			named = p.readRows(net, int(count), end-size, end, r)
 		}
-		r.Require(!r.Failed() && count > 0 && p.Len() == int(count) && p.date(0) == p.usualDate && p.bundlesFit())
+		r.Require(!r.Failed() && count > 0 && p.date(0) == p.usualDate && p.bundlesFit())
 		return p
 	})
 	if err == nil && !named {

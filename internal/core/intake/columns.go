@@ -111,9 +111,9 @@ func (c *columns) signatureSize(row int) int {
 	return len(c.row(row).signatureBytes())
 }
 
-// readRows reads at most so many rows, which lie from one offset in the data to another, and takes their signatures from
-// a reader. It fails that if they are malformed. It reports whether all their numbers have names.
-func (c *columns) readRows(names nameCounts, count, start, end int, signatures *wire.Reader) (named bool) {
+// readRows reads so many rows, which lie from one offset in the data to another, and takes their signatures from
+// a reader. It fails that if they are malformed. It reports whether the network has all their names.
+func (c *columns) readRows(net *protocol.Network, count, start, end int, signatures *wire.Reader) (named bool) {
 	c.terms = make([]netting.Obligation, 0, count)
 	c.places = make([]rowPlace, 0, count)
 	c.pageOffsets = make([]uint32, 0, count/pageRows+2)
@@ -122,12 +122,12 @@ func (c *columns) readRows(names nameCounts, count, start, end int, signatures *
 	var halves []Signatures // for one-sided rows, which have only one in the batch
 	named = true
 	at, dated := start, c.usualDate.Valid()
-	for i := 0; i < count && at < end; i++ {
+	for i := range count {
 		if i%pageRows == 0 {
 			c.pageOffsets = append(c.pageOffsets, uint32(at))
 		}
 		if dated {
-			if next := c.takePlain(&names, at, end); next > at {
+			if next := c.takePlain(net, at, end); next > at {
 				at = next
 				continue
 			}
@@ -149,7 +149,7 @@ func (c *columns) readRows(names nameCounts, count, start, end int, signatures *
 			break
 		}
 		at = start + general.offset()
-		named = named && names.cover(row)
+		named = named && row.named(net)
 		switch {
 		case row.Signatures == nil:
 		case row.OneSided():
@@ -195,7 +195,7 @@ func (c *columns) timingAt(data []byte) uint8 {
 }
 
 // takePlain adds the row at an offset if it is plain and ends by another, and returns where it ends. Otherwise it returns zero.
-func (c *columns) takePlain(names *nameCounts, at, end int) (next int) {
+func (c *columns) takePlain(net *protocol.Network, at, end int) (next int) {
 	data := c.data
 	if at+2 > end || data[at]&^flagTiming != flagBundled|flagVenue {
 		return 0
@@ -217,7 +217,7 @@ func (c *columns) takePlain(names *nameCounts, at, end int) (next int) {
 	idSize := data[at]
 	next = at + 1 + int(idSize)
 	// One less than zero, or than notShort, is beyond every limit.
-	if uint(venue)-1 >= uint(names.venues) || max(buyer, seller) >= uint64(names.members) || buyer == seller || security-1 >= uint64(names.securities) ||
+	if uint(venue)-1 >= uint(len(net.Venues)) || max(buyer, seller) >= uint64(len(net.Members)) || buyer == seller || security-1 >= uint64(len(net.Securities)) ||
 		max(quantity-1, cash-1) >= 1<<56 || idSize-1 >= protocol.MaxName || next > end {
 		return 0
 	}

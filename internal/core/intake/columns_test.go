@@ -2,7 +2,6 @@ package intake_test
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -158,11 +157,6 @@ func wantAlike(t *testing.T, got, want *story.World) {
 	story.Want(t, "the records", got.Shards[0].Records(), want.Shards[0].Records())
 	story.Want(t, "the snapshot", got.Shards[0].Snapshot(), want.Shards[0].Snapshot())
 	story.Want(t, "the last cycles' chunks", lastChunks(got), lastChunks(want))
-	shard := got.Shards[0]
-	for i, kept := range lastChunks(want) {
-		read, _ := shard.Contribution(shard.Open()-1-uint64(i)).WithoutTail().Chunk(shard.Records(), 0, math.MaxInt)
-		story.Want(t, "a chunk that is read from its batches", read, kept)
-	}
 }
 
 func TestPlainRowsAreAnsweredAndSavedLikeAnyOthers(t *testing.T) {

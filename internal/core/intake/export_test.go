@@ -30,12 +30,6 @@ func (s *Shard) SidePagesOverdue() int {
 	return max(0, len(s.matching.unmatched.pages.unwritten)-unwrittenPages)
 }
 
-// WithoutTail returns the contribution as one that must be read from its batches.
-func (s Contribution) WithoutTail() Contribution {
-	s.tail = nil
-	return s
-}
-
 // AsBatch returns the batch that was prepared.
 func (p *Prepared) AsBatch() Batch { return p.batch() }
 

@@ -94,10 +94,6 @@ func loadLayout(records machine.Records, shard int, number uint64) (*layout, err
 
 // rows reads the pages from one up to another.
 func (l *layout) rows(records machine.Records, from, to int, recurring bool) rowReader {
-	return newRowReader(l.read(records, from, to, recurring), l.usualDate)
-}
-
-func (l *layout) read(records machine.Records, from, to int, recurring bool) []byte {
 	start := l.pages[from].offset
 	intact := func(data []byte) bool {
 		for i := from; i < to; i++ {
@@ -108,7 +104,7 @@ func (l *layout) read(records machine.Records, from, to int, recurring bool) []b
 		return true
 	}
 	e := machine.Excerpt{Blob: l.blob, Offset: int(start), Size: int(l.pages[to].offset - start), Intact: intact, Recurring: recurring}
-	return records.Read(e)
+	return newRowReader(records.Read(e), l.usualDate)
 }
 
 func (l *layout) saves(row int) bool { return l.pages[row/pageRows].passed&(1<<(row%pageRows)) == 0 }
@@ -136,21 +132,14 @@ func (l *layout) obligations(records machine.Records) savedBatch {
 		return b
 	}
 	b.terms = make([]netting.Obligation, 0, l.end()-b.first)
-	c := columns{data: l.read(records, 0, len(l.pages)-1, false), usualDate: l.usualDate}
-	c.readRows(anyNames, (len(l.pages)-1)*pageRows, 0, len(c.data), wire.NewReader(nil))
-	var last rowPlace // of the last row that saved anything
-	for i, place := range c.places {
-		switch {
-		case !l.saves(i):
-			continue
-		case c.plain(i) && place.venue == last.venue && place.timing == last.timing:
-			b.extend(&c.terms[i])
-		default:
-			row := c.row(i)
+	rows := l.rows(records, 0, len(l.pages)-1, false)
+	var row Row
+	for i := 0; rows.Len() > 0; i++ {
+		rows.read(&row)
+		if l.saves(i) {
 			row.completeSaved(records, Ref{Cycle: l.cycle, Index: uint32(b.end())})
-			b.add(row)
+			b.add(&row)
 		}
-		last = place
 	}
 	return b
 }

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -364,17 +363,7 @@ func (r rowReader) read(row *Row) {
 	row.TradeID = r.Text()
 }
 
-// nameCounts says how many numbers have names.
-type nameCounts struct{ members, securities, venues int }
-
-// anyNames is for rows that are known to have names.
-var anyNames = nameCounts{members: math.MaxInt32, securities: math.MaxInt32, venues: protocol.MaxVenues}
-
-func nameCountsOf(net *protocol.Network) nameCounts {
-	return nameCounts{members: len(net.Members), securities: len(net.Securities), venues: len(net.Venues)}
-}
-
-// cover reports whether there is a name for each of a row's numbers.
-func (n nameCounts) cover(r *Row) bool {
-	return int(r.Buyer) < n.members && int(r.Seller) < n.members && int(r.Security) <= n.securities && int(r.Venue) <= n.venues
+// named reports whether the network has a name for each of the row's numbers.
+func (r *Row) named(net *protocol.Network) bool {
+	return int(r.Buyer) < len(net.Members) && int(r.Seller) < len(net.Members) && int(r.Security) <= len(net.Securities) && int(r.Venue) <= len(net.Venues)
 }

@@ -55,7 +55,7 @@ func (w *wholeSides) read(r *wire.Reader, net *protocol.Network, b *unmatchedSid
 		withdrawn := r.Bool()
 		signed := r.Bytes()
 		row, err := wire.Parse(signed, readSigned)
-		if err != nil || !nameCountsOf(net).cover(&row) {
+		if err != nil || !row.named(net) {
 			r.Require(false)
 			return
 		}
