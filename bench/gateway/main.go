@@ -39,6 +39,7 @@ var (
 	cores   = flag.String("cores", "0-3", "the gateway's `cores`, as taskset takes them")
 	span    = flag.Duration("for", 5*time.Second, "the length of each run")
 	loads   = flag.String("loads", "200x1,20000x100,20000x1,40000x100", "each is instructions a second, and how many go in one call")
+	twins   = flag.Bool("twins", false, "send half the calls to a second gateway on a copy of the folder")
 	repeats = flag.Int("repeats", 1, "how often to run each load")
 )
 
@@ -86,8 +87,8 @@ func run(ctx context.Context) error {
 		return err
 	}
 	direct := throughSDK(client.New(cluster.Network(), client.ProofsOnDemand()).As(firm, key))
-	gateway, through, err := startGateway(dir)
-	if gateway != nil {
+	gateways, through, err := startGateways(dir)
+	for _, gateway := range gateways {
 		defer gateway.Kill() //nolint:errcheck // It may have ended.
 	}
 	if err != nil {
@@ -107,7 +108,7 @@ func run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		before := processorTime(gateway.Pid)
+		before := processorTime(gateways)
 		times, carried, err := offer(ctx, through, rate, size, *span)
 		if err != nil {
 			return err
@@ -116,15 +117,18 @@ func run(ctx context.Context) error {
 			return times[len(times)*percent/100].Seconds() * 1000
 		}
 		fmt.Printf("%s: %.0f/s, %.0f us each; p50 %.1f ms (SDK %.1f), p99 %.1f (%.1f)\n", load, carried,
-			(processorTime(gateway.Pid)-before)*1e6/float64(len(times)*size), at(times, 50), at(base, 50), at(times, 99), at(base, 99))
+			(processorTime(gateways)-before)*1e6/float64(len(times)*size), at(times, 50), at(base, 50), at(times, 99), at(base, 99))
 	}
 	return nil
 }
 
-func processorTime(pid int) (seconds float64) {
-	process, _ := procfs.NewProc(pid) // If it has ended, its calls have failed.
-	stat, _ := process.Stat()
-	return stat.CPUTime()
+func processorTime(gateways []*os.Process) (seconds float64) {
+	for _, gateway := range gateways {
+		process, _ := procfs.NewProc(gateway.Pid) // If it has ended, its calls have failed.
+		stat, _ := process.Stat()
+		seconds += stat.CPUTime()
+	}
+	return seconds
 }
 
 // offer makes calls on a schedule, whether or not earlier ones have been answered. It returns how long each took from
@@ -169,25 +173,37 @@ func throughSDK(h *client.Handle) route {
 	}
 }
 
-// startGateway returns a route of JSON over HTTP/2 and TLS.
-func startGateway(dir string) (*os.Process, route, error) {
-	cmd := exec.Command("sh", "-ec", `
+// startGateways returns a route of JSON over HTTP/2 and TLS.
+func startGateways(dir string) (gateways []*os.Process, _ route, _ error) {
+	steps := []string{`
 		openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=bench -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.pem 2> tls.log
 		"$0" gateway caller bench --may instruct --json
 		"$0" gateway sums --cash unlimited --face unlimited > sums.log
-		exec taskset -c "$1" "$0" gateway --member "$2" --listen 127.0.0.1:0 --tls-cert tls.pem --tls-key tls.key --timeout 1m --json`, *program, *cores, firm)
-	cmd.Dir, cmd.Stderr = dir, os.Stderr
-	out, err := cmd.StdoutPipe()
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := cmd.Start(); err != nil {
-		return nil, nil, err
+		folder=korvane-gateway`}
+	if *twins {
+		steps = append(steps, `folder=twin; "$0" backup --gateway korvane-gateway $folder > backup.log`)
 	}
 	var told struct{ Token, URL string }
-	lines := json.NewDecoder(bufio.NewReader(out))
-	if err := errors.Join(lines.Decode(&told), lines.Decode(&told)); err != nil {
-		return cmd.Process, nil, err
+	var urls []string
+	for _, step := range steps {
+		cmd := exec.Command("sh", "-ec", step+`
+			exec taskset -c "$1" "$0" gateway --dir $folder --member "$2" --listen 127.0.0.1:0 --tls-cert tls.pem --tls-key tls.key --timeout 1m --json`, *program, *cores, firm)
+		cmd.Dir, cmd.Stderr = dir, os.Stderr
+		out, err := cmd.StdoutPipe()
+		if err != nil {
+			return gateways, nil, err
+		}
+		if err := cmd.Start(); err != nil {
+			return gateways, nil, err
+		}
+		gateways = append(gateways, cmd.Process)
+		told.URL = ""
+		for lines := json.NewDecoder(bufio.NewReader(out)); told.URL == ""; {
+			if err := lines.Decode(&told); err != nil {
+				return gateways, nil, err
+			}
+		}
+		urls = append(urls, told.URL)
 	}
 	certificate, err := os.ReadFile(filepath.Join(dir, "tls.pem"))
 	roots := x509.NewCertPool()
@@ -196,14 +212,14 @@ func startGateway(dir string) (*os.Process, route, error) {
 	for i := range connections {
 		connections[i].Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
 	}
-	return cmd.Process, func(ctx context.Context, sides []protocol.Obligation) error {
+	return gateways, func(ctx context.Context, sides []protocol.Obligation) error {
 		rows := make([]string, len(sides))
 		for i, o := range sides {
 			rows[i] = fmt.Sprintf(`{"reference":%q,"side":{"tradeDate":"%d","buyer":%q,"seller":%q,"isin":%q,"quantity":%d,"cash":"%d.00"}}`,
 				o.Side.Reference, o.TradeDate, o.Buyer, o.Seller, o.ISIN, o.Quantity, o.Cash/100)
 		}
 		body := strings.NewReader(`{"instructions":[` + strings.Join(rows, ",") + `]}`)
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, told.URL+"/korvane.gateway.v1.GatewayService/Instruct", body)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, urls[mathrand.N(len(urls))]+"/korvane.gateway.v1.GatewayService/Instruct", body)
 		if err != nil {
 			return err
 		}
