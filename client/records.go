@@ -10,7 +10,7 @@ import (
 )
 
 // KeepRecords has five authorities save the encoded records of a gateway's journal, which comes before their seal. It is safe to repeat.
-// It reports whether another copy of the folder has just been writing too.
+// It reports whether another copy of the folder has just lost its turn.
 func (h *Handle) KeepRecords(ctx context.Context, records [][]byte) (contested bool, _ error) {
 	var warnings atomic.Int64
 	for len(records) > 0 {

@@ -404,7 +404,7 @@ func (x *KeepRecordsRequest) GetRecords() [][]byte {
 
 type KeepRecordsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Another copy of the folder has written within the last second, so leave it a turn.
+	// Another copy of the folder has lost a turn since the last call, so leave it the next.
 	Contested     bool `protobuf:"varint,1,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -40,9 +40,7 @@ const (
 	// writers is how many syncs a block of the log may find ahead of its own.
 	writers = 4
 	// fileAge is how long a file takes new records.
-	fileAge = 23 * time.Hour
-	// rivalry is how long a folder counts as contested.
-	rivalry  = time.Second
+	fileAge  = 23 * time.Hour
 	fileName = "%016x-%d-%d"
 )
 
@@ -72,10 +70,10 @@ type firm struct {
 	folders map[protocol.FolderID]tip
 }
 
-// A tip is the highest record that a folder has been given, and when it was last given another that does not follow that.
+// A tip is the highest record that a folder has been given, and whether it has since been given another that is no higher.
 type tip struct {
 	number    uint64
-	contested time.Time
+	contested bool
 }
 
 // Open opens a folder, which need not exist yet.
@@ -129,7 +127,7 @@ func (s *Shelf) charge(ctx context.Context, f *firm, size int) error {
 // ErrMalformed is returned for anything but one page of records.
 var ErrMalformed = errors.New("the records are malformed")
 
-// Keep saves a page of a firm's records. It reports whether two copies of the last one's folder have just been writing at once.
+// Keep saves a page of a firm's records. If the last is its folder's highest, it reports whether another copy of that has lost a turn since the highest before.
 func (s *Shelf) Keep(ctx context.Context, firm string, records [][]byte) (contested bool, _ error) {
 	if len(records) == 0 || protocol.RecordsInPage(records) < len(records) {
 		return false, ErrMalformed
@@ -142,7 +140,7 @@ func (s *Shelf) Keep(ctx context.Context, firm string, records [][]byte) (contes
 	var fresh [][]byte
 	var keys []uint64
 	var size int
-	for _, encoded := range records {
+	for i, encoded := range records {
 		record, change, err := protocol.ParseGatewayRecord(encoded)
 		if err != nil {
 			return false, ErrMalformed
@@ -151,9 +149,8 @@ func (s *Shelf) Keep(ctx context.Context, firm string, records [][]byte) (contes
 		if key := keyOf(change.Name); f.open == nil || f.open.find(key, len(f.open.places)) < 0 || s.now().Sub(f.open.begun) >= fileAge {
 			fresh = append(fresh, encoded)
 			keys = append(keys, key)
-			f.note(record, s.now())
+			contested = i == len(records)-1 && f.note(record)
 		}
-		contested = s.now().Sub(f.folders[record.Folder].contested) < rivalry
 	}
 	if err := s.charge(ctx, f, size); err != nil || fresh == nil {
 		return contested, err
@@ -175,16 +172,13 @@ func (s *Shelf) Keep(ctx context.Context, firm string, records [][]byte) (contes
 	return contested, err
 }
 
-func (f *firm) note(record protocol.GatewayRecord, now time.Time) {
+func (f *firm) note(record protocol.GatewayRecord) (contested bool) {
 	t, known := f.folders[record.Folder]
 	if !known && len(f.folders) == protocol.MaxSealedFolders {
 		clear(f.folders)
 	}
-	if record.Number <= t.number {
-		t.contested = now
-	}
-	t.number = record.Number
-	f.folders[record.Folder] = t
+	f.folders[record.Folder] = tip{number: max(t.number, record.Number), contested: record.Number <= t.number}
+	return t.contested && record.Number > t.number
 }
 
 // begin gives a firm a new file, and makes room for it.

@@ -88,9 +88,8 @@ func TestAChainIsReadPastItsRivalsAndARestart(t *testing.T) {
 	fork, contested := f.extend("ada", protocol.FolderChange{}, 6, quarter, 'a')
 	winner, _ := f.extend("ada", fork, 1, 10, 'a')
 	f.extend("ada", fork, 1, 10, 'b')
-	latest, warned := f.extend("ada", winner, 3, 10, 'a')
-	f.clock = f.clock.Add(rivalry)
-	latest, still := f.extend("ada", latest, 1, 10, 'a')
+	latest, warned := f.extend("ada", winner, 1, 10, 'a')
+	latest, still := f.extend("ada", latest, 3, 10, 'a')
 	if contested || !warned || still {
 		t.Errorf("the folder is contested before a rival: %t, just after: %t, and later: %t", contested, warned, still)
 	}

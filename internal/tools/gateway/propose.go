@@ -98,6 +98,7 @@ func (s *sealer) decideAll() {
 	if s.sealed.Load() == 0 && !s.away.Load() {
 		s.prepareBy(s.refresh) // The folder may be far behind.
 	}
+	var lost bool
 	for batch := s.gather(nil); len(batch) > 0; batch = s.gather(batch) {
 		decisions := []func(*store.Tx){s.prepare}
 		for _, p := range batch {
@@ -117,6 +118,7 @@ func (s *sealer) decideAll() {
 			s.prepareBy(func(ctx context.Context) error {
 				return s.afresh(ctx, "rival", func() error { return s.heed(*a.rival) })
 			})
+			lost = true
 			continue
 		}
 		if a.sealed && err == nil {
@@ -127,11 +129,33 @@ func (s *sealer) decideAll() {
 			p.done <- decided{change: change, sealed: a.sealed, err: err}
 		}
 		batch = nil
-		if a.sealed && a.contested {
-			// Whoever has just lost must first catch up, and would never be first if this one went straight on.
-			_ = idle.For(s.life, min(time.Since(began), s.hold())) // It fails only at the end.
+		// Whoever has just lost must first catch up, and would never be first if this one went straight on.
+		switch {
+		case !a.sealed || err != nil:
+		case lost: // The other is busy too, though it may have no call waiting.
+			s.yield(change, min(time.Since(began), s.hold()))
+		case !a.contested:
+		case s.yield(change, min(leastYield<<s.fruitless, s.hold())):
+			s.fruitless = 0
+		default: // It has gone, or else has more to do than that left it time for.
+			s.fruitless = min(s.fruitless+1, 3)
+		}
+		lost = false
+	}
+}
+
+const leastYield, yieldPoll = 250 * time.Millisecond, 20 * time.Millisecond
+
+// yield waits for a time, or until another host has had a seal taken after a change. It reports whether one has.
+func (s *sealer) yield(change protocol.FolderChange, most time.Duration) bool {
+	ctx, cancel := context.WithTimeout(s.life, most)
+	defer cancel()
+	for s.sealed.Load() <= change.Number {
+		if idle.For(ctx, yieldPoll) != nil || s.refresh(ctx) != nil {
+			return false
 		}
 	}
+	return true
 }
 
 // prepareBy waits a little for the folder to catch up. If it has not by then, decisions are saved without their seals.

@@ -76,6 +76,9 @@ type sealer struct {
 	mu       sync.Mutex // guards these, and the start of anything that is running
 	queue    []*proposal
 	deciding bool
+
+	// fruitless counts the last turns that were left to another host in vain. It belongs to whoever is deciding.
+	fruitless int
 }
 
 func newSealer(s *store.Store, n notary, timeout time.Duration, log *slog.Logger) *sealer {
