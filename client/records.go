@@ -10,15 +10,14 @@ import (
 )
 
 // KeepRecords has five authorities save the encoded records of a gateway's journal, which comes before their seal. It is safe to repeat.
-// It reports whether another copy of the folder has just lost its turn.
-func (h *Handle) KeepRecords(ctx context.Context, records [][]byte) (contested bool, _ error) {
-	var warnings atomic.Int64
+// Gateways on copies of a folder tell each other by this that they have lost a turn at its seal: it reports whether another writer has just said so.
+func (h *Handle) KeepRecords(ctx context.Context, writer uint64, lostTurn bool, records [][]byte) (contested bool, _ error) {
 	for len(records) > 0 {
+		var warnings atomic.Int64
 		page := records[:protocol.RecordsInPage(records)]
 		records = records[len(page):]
-		warnings.Store(0)
 		_, err := pollRecords(ctx, h, true, protocol.Council.Quorum(), func(ctx context.Context, n *node, authToken *pb.Pass) (ballot[[][]byte], error) {
-			response, err := n.seals.KeepRecords(ctx, &pb.KeepRecordsRequest{Pass: authToken, Records: page})
+			response, err := n.seals.KeepRecords(ctx, &pb.KeepRecordsRequest{Pass: authToken, Records: page, Writer: writer, LostTurn: lostTurn})
 			if response.GetContested() {
 				warnings.Add(1)
 			}
@@ -27,8 +26,9 @@ func (h *Handle) KeepRecords(ctx context.Context, records [][]byte) (contested b
 		if err != nil {
 			return false, err
 		}
+		contested = contested || int(warnings.Load()) >= believed(protocol.Council)
 	}
-	return int(warnings.Load()) >= believed(protocol.Council), nil
+	return contested, nil
 }
 
 // Records returns the encoded record of a change, and then some of its forebears whose numbers are above a floor, each checked by its hash.

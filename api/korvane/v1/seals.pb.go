@@ -353,7 +353,11 @@ type KeepRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	// Up to 1,024 and 1 MiB, oldest first.
-	Records       [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// A random number by which one gateway's calls can be told from another's.
+	Writer uint64 `protobuf:"fixed64,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	// This gateway's last seal was not taken, since another copy of the folder was first.
+	LostTurn      bool `protobuf:"varint,4,opt,name=lost_turn,json=lostTurn,proto3" json:"lost_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,9 +406,23 @@ func (x *KeepRecordsRequest) GetRecords() [][]byte {
 	return nil
 }
 
+func (x *KeepRecordsRequest) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *KeepRecordsRequest) GetLostTurn() bool {
+	if x != nil {
+		return x.LostTurn
+	}
+	return false
+}
+
 type KeepRecordsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Another copy of the folder has lost a turn since the last call, so leave it the next.
+	// Another gateway of the folder has just said that it lost its turn, so leave it the next.
 	Contested     bool `protobuf:"varint,1,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -577,10 +595,12 @@ const file_korvane_v1_seals_proto_rawDesc = "" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\fR\x06folder\"C\n" +
 	"\x0fGetSealResponse\x120\n" +
-	"\x06sealed\x18\x01 \x01(\v2\x18.korvane.v1.SealedFolderR\x06sealed\"T\n" +
+	"\x06sealed\x18\x01 \x01(\v2\x18.korvane.v1.SealedFolderR\x06sealed\"\x89\x01\n" +
 	"\x12KeepRecordsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\fR\arecords\"3\n" +
+	"\arecords\x18\x02 \x03(\fR\arecords\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\x06R\x06writer\x12\x1b\n" +
+	"\tlost_turn\x18\x04 \x01(\bR\blostTurn\"3\n" +
 	"\x13KeepRecordsResponse\x12\x1c\n" +
 	"\tcontested\x18\x01 \x01(\bR\tcontested\"\x81\x01\n" +
 	"\x11GetRecordsRequest\x12$\n" +

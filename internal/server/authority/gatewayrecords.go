@@ -3,6 +3,7 @@ package authority
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -30,8 +31,40 @@ func (s *sealService) KeepRecords(ctx context.Context, request *pb.KeepRecordsRe
 		return nil, err
 	}
 	defer leave()
-	contested, err := s.shelf.Keep(ctx, s.firmOf(request.Pass), request.Records)
-	return &pb.KeepRecordsResponse{Contested: contested}, s.ofShelf(ctx, err)
+	firm := s.firmOf(request.Pass)
+	if err := s.shelf.Keep(ctx, firm, request.Records); err != nil {
+		return nil, s.ofShelf(ctx, err)
+	}
+	folder := protocol.FolderID(request.Records[0])
+	return &pb.KeepRecordsResponse{Contested: s.losers.pass(firm, loser{folder: folder, writer: request.Writer, at: s.node.Now()}, request.LostTurn)}, nil
+}
+
+// losers passes word between the gateways of one folder, so that they take turns. It has the last of each firm to say that it has lost one.
+type losers struct {
+	mu   sync.Mutex
+	last map[string]loser
+}
+
+type loser struct {
+	folder protocol.FolderID
+	writer uint64
+	at     time.Time
+}
+
+const loserWaits = 2 * time.Second
+
+// pass notes a call, and reports whether another writer of its folder is waiting.
+func (l *losers) pass(firm string, caller loser, lost bool) (contested bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last := l.last[firm]; last.folder == caller.folder {
+		contested = last.writer != caller.writer && caller.at.Sub(last.at) < loserWaits
+		delete(l.last, firm)
+	}
+	if lost {
+		l.last[firm] = caller
+	}
+	return contested
 }
 
 func (s *sealService) GetRecords(ctx context.Context, request *pb.GetRecordsRequest) (*pb.GetRecordsResponse, error) {

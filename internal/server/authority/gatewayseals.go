@@ -51,6 +51,7 @@ type sealService struct {
 
 	shelf      *journals.Shelf
 	bulk       *apiserver.Queue
+	losers     losers
 	complaints rate.Sometimes
 }
 
@@ -62,6 +63,7 @@ func newSealService(s *service) (*sealService, error) {
 	seals := &sealService{
 		service: s, room: s.shards.Scheduler.Queue(apiserver.Seals),
 		shelf: shelf, bulk: s.shards.Scheduler.Queue(apiserver.Journals), complaints: rate.Sometimes{Interval: time.Minute},
+		losers: losers{last: map[string]loser{}},
 	}
 	s.node.Go(seals.lapseRecords)
 	seals.inFlight.ID = func(s *protocol.GatewaySeal) string { return string(s.Folder[:]) }

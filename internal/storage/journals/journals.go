@@ -65,15 +65,8 @@ type firm struct {
 	// turn guards what follows, and the places in the firm's files.
 	turn *semaphore.Weighted
 	// open takes the next records. It is nil after a start or a failure, so that nothing follows a torn write.
-	open    *file
-	serial  uint64
-	folders map[protocol.FolderID]tip
-}
-
-// A tip is the highest record that a folder has been given, and whether it has since been given another that is no higher.
-type tip struct {
-	number    uint64
-	contested bool
+	open   *file
+	serial uint64
 }
 
 // Open opens a folder, which need not exist yet.
@@ -106,7 +99,7 @@ func (s *Shelf) firm(id uint64) *firm {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.firms[id] == nil {
-		s.firms[id] = &firm{id: id, pace: rate.NewLimiter(firmRate, 2*protocol.MaxRecordPage), turn: semaphore.NewWeighted(1), folders: map[protocol.FolderID]tip{}}
+		s.firms[id] = &firm{id: id, pace: rate.NewLimiter(firmRate, 2*protocol.MaxRecordPage), turn: semaphore.NewWeighted(1)}
 	}
 	return s.firms[id]
 }
@@ -127,36 +120,35 @@ func (s *Shelf) charge(ctx context.Context, f *firm, size int) error {
 // ErrMalformed is returned for anything but one page of records.
 var ErrMalformed = errors.New("the records are malformed")
 
-// Keep saves a page of a firm's records. If the last is its folder's highest, it reports whether another copy of that has lost a turn since the highest before.
-func (s *Shelf) Keep(ctx context.Context, firm string, records [][]byte) (contested bool, _ error) {
+// Keep saves a page of a firm's records.
+func (s *Shelf) Keep(ctx context.Context, firm string, records [][]byte) error {
 	if len(records) == 0 || protocol.RecordsInPage(records) < len(records) {
-		return false, ErrMalformed
+		return ErrMalformed
 	}
 	f := s.named(firm)
 	if err := f.turn.Acquire(ctx, 1); err != nil {
-		return false, err
+		return err
 	}
 	defer f.turn.Release(1)
 	var fresh [][]byte
 	var keys []uint64
 	var size int
-	for i, encoded := range records {
-		record, change, err := protocol.ParseGatewayRecord(encoded)
+	for _, encoded := range records {
+		_, change, err := protocol.ParseGatewayRecord(encoded)
 		if err != nil {
-			return false, ErrMalformed
+			return ErrMalformed
 		}
 		size += len(encoded)
 		if key := keyOf(change.Name); f.open == nil || f.open.find(key, len(f.open.places)) < 0 || s.now().Sub(f.open.begun) >= fileAge {
 			fresh = append(fresh, encoded)
 			keys = append(keys, key)
-			contested = i == len(records)-1 && f.note(record)
 		}
 	}
 	if err := s.charge(ctx, f, size); err != nil || fresh == nil {
-		return contested, err
+		return err
 	}
 	if err := s.writing.Acquire(ctx, 1); err != nil {
-		return false, err
+		return err
 	}
 	defer s.writing.Release(1)
 	var err error
@@ -169,16 +161,7 @@ func (s *Shelf) Keep(ctx context.Context, firm string, records [][]byte) (contes
 	if err != nil {
 		f.open = nil
 	}
-	return contested, err
-}
-
-func (f *firm) note(record protocol.GatewayRecord) (contested bool) {
-	t, known := f.folders[record.Folder]
-	if !known && len(f.folders) == protocol.MaxSealedFolders {
-		clear(f.folders)
-	}
-	f.folders[record.Folder] = tip{number: max(t.number, record.Number), contested: record.Number <= t.number}
-	return t.contested && record.Number > t.number
+	return err
 }
 
 // begin gives a firm a new file, and makes room for it.

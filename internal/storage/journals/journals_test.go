@@ -42,16 +42,14 @@ func (f *fixture) restart() {
 }
 
 // extend keeps so many records after a change, one in a call, and returns the last one's.
-func (f *fixture) extend(firm string, last protocol.FolderChange, count, size int, fill byte) (_ protocol.FolderChange, contested bool) {
+func (f *fixture) extend(firm string, last protocol.FolderChange, count, size int, fill byte) protocol.FolderChange {
 	f.named(firm).pace.SetLimit(rate.Inf)
 	for range count {
 		record := protocol.GatewayRecord{Parent: last, Number: last.Number + 1, Contents: bytes.Repeat([]byte{fill}, size)}.Append(nil)
-		var err error
-		contested, err = f.Keep(f.Context(), firm, [][]byte{record})
-		f.must(err)
+		f.must(f.Keep(f.Context(), firm, [][]byte{record}))
 		_, last, _ = protocol.ParseGatewayRecord(record)
 	}
-	return last, contested
+	return last
 }
 
 // reach wants so many records back from a change.
@@ -85,14 +83,11 @@ const quarter = protocol.MaxRecordBytes - 100
 
 func TestAChainIsReadPastItsRivalsAndARestart(t *testing.T) {
 	f := start(t)
-	fork, contested := f.extend("ada", protocol.FolderChange{}, 6, quarter, 'a')
-	winner, _ := f.extend("ada", fork, 1, 10, 'a')
+	fork := f.extend("ada", protocol.FolderChange{}, 6, quarter, 'a')
+	winner := f.extend("ada", fork, 1, 10, 'a')
 	f.extend("ada", fork, 1, 10, 'b')
-	latest, warned := f.extend("ada", winner, 1, 10, 'a')
-	latest, still := f.extend("ada", latest, 3, 10, 'a')
-	if contested || !warned || still {
-		t.Errorf("the folder is contested before a rival: %t, just after: %t, and later: %t", contested, warned, still)
-	}
+	latest := f.extend("ada", winner, 1, 10, 'a')
+	latest = f.extend("ada", latest, 3, 10, 'a')
 	for range 2 {
 		f.reach("ada", latest, 0, 11)
 		f.reach("ada", latest, 4, 7)
@@ -103,14 +98,14 @@ func TestAChainIsReadPastItsRivalsAndARestart(t *testing.T) {
 
 func TestDamageLosesOnlyRecords(t *testing.T) {
 	f := start(t)
-	sound, _ := f.extend("ada", protocol.FolderChange{}, 2, 100, 'a')
-	torn, _ := f.extend("ada", sound, 1, 100, 'a')
+	sound := f.extend("ada", protocol.FolderChange{}, 2, 100, 'a')
+	torn := f.extend("ada", sound, 1, 100, 'a')
 	f.must(os.Truncate(f.named("ada").open.path, int64(f.named("ada").open.size-1)))
 	f.reach("ada", torn, 0, 0)
 	f.restart()
 	f.reach("ada", torn, 0, 0)
 	f.reach("ada", sound, 0, 2)
-	latest, _ := f.extend("ada", sound, 2, 100, 'a')
+	latest := f.extend("ada", sound, 2, 100, 'a')
 	f.restart()
 	f.reach("ada", latest, 0, 4)
 }
@@ -118,8 +113,8 @@ func TestDamageLosesOnlyRecords(t *testing.T) {
 func TestNoFirmPushesAnotherBelowItsShare(t *testing.T) {
 	f := start(t)
 	f.firmFiles, f.allFiles = 6, 9
-	honest, _ := f.extend("ada", protocol.FolderChange{}, 12, quarter, 'a')
-	flood, _ := f.extend("mallory", protocol.FolderChange{}, 40, quarter, 'm')
+	honest := f.extend("ada", protocol.FolderChange{}, 12, quarter, 'a')
+	flood := f.extend("mallory", protocol.FolderChange{}, 40, quarter, 'm')
 	f.reach("mallory", flood, 0, 24)
 	f.extend("trudy", protocol.FolderChange{}, 40, quarter, 't')
 	f.reach("ada", honest, 0, 12)
@@ -131,11 +126,11 @@ func TestNoFirmPushesAnotherBelowItsShare(t *testing.T) {
 func TestRecordsLapse(t *testing.T) {
 	const day = 24 * time.Hour
 	f := start(t)
-	latest, _ := f.extend("ada", protocol.FolderChange{}, 1, 10, 'a')
+	latest := f.extend("ada", protocol.FolderChange{}, 1, 10, 'a')
 	f.clock = f.clock.Add(day - 2*time.Hour)
-	latest, _ = f.extend("ada", latest, 1, 10, 'a')
+	latest = f.extend("ada", latest, 1, 10, 'a')
 	f.clock = f.clock.Add(protocol.RecordDays * day)
-	latest, _ = f.extend("ada", latest, 1, 10, 'a')
+	latest = f.extend("ada", latest, 1, 10, 'a')
 	f.restart()
 	f.must(f.Lapse())
 	f.reach("ada", latest, 0, 3)
@@ -153,7 +148,7 @@ func TestOnlyAPageOfRecordsIsKept(t *testing.T) {
 		"none": nil, "a stump": {{1}}, "no later number": record(0, 1), "a long one": record(1, protocol.MaxRecordBytes),
 		"too many bytes": slices.Repeat(record(1, quarter), 5), "too many": slices.Repeat(record(1, 1), protocol.MaxRecordsPerPage+1),
 	} {
-		if _, err := f.Keep(t.Context(), "ada", records); !errors.Is(err, ErrMalformed) {
+		if err := f.Keep(t.Context(), "ada", records); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -260,7 +260,7 @@ func TestAFolderIsLockedByRecordsThatAreNotItsOwn(t *testing.T) {
 			last := f.council.folders[0]
 			forged := protocol.GatewayRecord{Folder: last.Folder, Parent: last.Latest, Number: last.Latest.Number + 1, Contents: make([]byte, 100)}.Append(nil)
 			_, change, _ := protocol.ParseGatewayRecord(forged)
-			_, unkept := f.council.KeepRecords(f.Context(), [][]byte{forged})
+			_, unkept := f.council.KeepRecords(f.Context(), 0, false, [][]byte{forged})
 			_, err := f.council.SealFolder(f.Context(), last.Folder, last.Latest, change)
 			f.must(errors.Join(unkept, err))
 		},

@@ -111,7 +111,7 @@ func (s *sealer) decideAll() {
 		var a attempt
 		began := time.Now()
 		change, err := s.store.Propose(decisions, func(tx *store.Tx) bool {
-			a = s.attempt(tx)
+			a = s.attempt(tx, lost)
 			return a.rival == nil
 		})
 		if errors.Is(err, store.ErrWithdrawn) {
@@ -174,7 +174,7 @@ type attempt struct {
 	rival *client.SealedFolder
 }
 
-func (s *sealer) attempt(tx *store.Tx) (a attempt) {
+func (s *sealer) attempt(tx *store.Tx, lostTurn bool) (a attempt) {
 	if s.away.Load() {
 		return a
 	}
@@ -186,7 +186,7 @@ func (s *sealer) attempt(tx *store.Tx) (a attempt) {
 	ctx, cancel := context.WithTimeout(s.life, s.hold())
 	defer cancel()
 	var err error
-	a.contested, err = s.deliver(ctx, p)
+	a.contested, err = s.deliver(ctx, p, lostTurn)
 	for found := (client.SealedFolder{Latest: tx.SealedChange()}); err == nil; {
 		found, err = s.seal(ctx, p, found.Latest)
 		switch {

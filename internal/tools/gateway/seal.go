@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,7 @@ func isUnsealed(err error) bool {
 type notary interface {
 	SealedFolder(context.Context, protocol.FolderID) (client.SealedFolder, error)
 	SealFolder(ctx context.Context, folder protocol.FolderID, replaces, latest protocol.FolderChange) (client.SealedFolder, error)
-	KeepRecords(context.Context, [][]byte) (contested bool, _ error)
+	KeepRecords(ctx context.Context, writer uint64, lostTurn bool, records [][]byte) (contested bool, _ error)
 	Records(ctx context.Context, latest protocol.FolderChange, floor uint64) ([][]byte, error)
 }
 
@@ -52,6 +53,7 @@ type notary interface {
 type sealer struct {
 	store   *store.Store
 	notary  notary
+	writer  uint64
 	timeout time.Duration
 	log     *slog.Logger
 	// prepare comes first in each transaction of decisions. Learn is shown the folder whenever that may have another copy's changes.
@@ -83,7 +85,7 @@ type sealer struct {
 
 func newSealer(s *store.Store, n notary, timeout time.Duration, log *slog.Logger) *sealer {
 	life, end := context.WithCancel(context.Background())
-	return &sealer{store: s, notary: n, timeout: timeout, log: log, life: life, end: end}
+	return &sealer{store: s, notary: n, writer: rand.Uint64(), timeout: timeout, log: log, life: life, end: end}
 }
 
 // stop returns once the sealer has left the store alone for good.
@@ -231,11 +233,13 @@ func (p parcel) is(found client.SealedFolder) bool {
 }
 
 // deliver gives the authorities a parcel's records. That comes before its seal, so that no seal is ever taken whose records are missing.
-func (s *sealer) deliver(ctx context.Context, p parcel) (contested bool, _ error) {
+func (s *sealer) deliver(ctx context.Context, p parcel, lostTurn bool) (contested bool, _ error) {
 	if p.records == nil {
 		return false, nil
 	}
-	return ask(ctx, s, func(ctx context.Context) (bool, error) { return s.notary.KeepRecords(ctx, p.records) })
+	return ask(ctx, s, func(ctx context.Context) (bool, error) {
+		return s.notary.KeepRecords(ctx, s.writer, lostTurn, p.records)
+	})
 }
 
 func (s *sealer) seal(ctx context.Context, p parcel, replaces protocol.FolderChange) (client.SealedFolder, error) {
@@ -250,28 +254,34 @@ func (s *sealer) round() error {
 	if err != nil {
 		return err
 	}
-	wanted, err := store.View(s.life, s.store, (*store.Tx).LatestChange)
-	for began := time.Now(); err == nil && s.sealed.Load() < wanted.Number; {
-		if time.Since(began) > s.timeout {
-			return context.DeadlineExceeded
+	var wanted protocol.FolderChange
+	for began, lost := time.Now(), false; time.Since(began) < s.timeout; {
+		p, err := store.View(s.life, s.store, func(tx *store.Tx) parcel {
+			if wanted.Number == 0 || !tx.HasChange(wanted) { // What has been taken back is in a later change.
+				lost = wanted.Number != 0
+				wanted = tx.LatestChange()
+			}
+			return nextParcel(tx)
+		})
+		if err != nil {
+			return err
 		}
-		var p parcel
-		p, err = store.View(s.life, s.store, nextParcel)
-		if err != nil || p.is(found) {
-			break
+		if p.is(found) || s.sealed.Load() >= wanted.Number {
+			s.away.Store(false)
+			return nil
 		}
-		if _, err := s.deliver(s.life, p); err != nil {
+		if _, err := s.deliver(s.life, p, lost); err != nil {
 			return err
 		}
 		found, err = s.seal(s.life, p, found.Latest)
 		if err == nil {
 			err = s.heed(found)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		s.away.Store(false)
-	}
-	return err
+	return context.DeadlineExceeded
 }
 
 // A read waits for a seal for at most the longer of these, and for the shorter once the council has been silent for so long.

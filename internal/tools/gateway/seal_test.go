@@ -40,7 +40,7 @@ type fakeCouncil struct {
 	page    int
 }
 
-func (c *fakeCouncil) KeepRecords(_ context.Context, records [][]byte) (bool, error) {
+func (c *fakeCouncil) KeepRecords(_ context.Context, _ uint64, _ bool, records [][]byte) (bool, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.away {
