@@ -48,5 +48,5 @@ While the council is away every instruction is `unknown`, even a transfer. Each 
 ## What is left
 
 - A restore to a state that the council's own recovery has also gone back to cannot be told.
-- An empty folder is a new desk. A firm that replays there, or after an unlock, can still undo a later word. The journal ends that.
+- An empty folder is a new desk. A firm that replays there, or after an unlock, can still undo a later word. [The journal](136-the-gateways-journal.md) ends that for a restored folder.
 - While 68e3ceba's gateway runs beside this one, it acts before its changes are sealed.

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
@@ -58,7 +60,7 @@ func (f *fixture) otherHost() *fixture {
 	return other
 }
 
-// sameLog wants the same lines under the same numbers at both hosts, and returns them.
+// sameLog wants the same log and the same rows at both hosts, and returns the log.
 func (f *fixture) sameLog(other *fixture) string {
 	f.Helper()
 	var logs [2]string
@@ -70,7 +72,34 @@ func (f *fixture) sameLog(other *fixture) string {
 	if logs[0] != logs[1] {
 		f.Errorf("one host's log is\n%s\nand the other's\n%s", logs[0], logs[1])
 	}
+	if own, others := f.rows(), other.rows(); own != others {
+		f.Errorf("one host's folder has\n%s\nand the other's\n%s", own, others)
+	}
 	return logs[0]
+}
+
+// rows prints every table that the journal covers, with each value's type.
+func (f *fixture) rows() string {
+	folder, err := sqlite3.Open(filepath.Join(f.dir, "gateway.db"))
+	f.must(err)
+	defer folder.Close()
+	f.must(folder.BusyTimeout(time.Minute))
+	all := func(query string) (rows [][]any) {
+		statement, _, err := folder.Prepare(query)
+		f.must(err)
+		for statement.Step() {
+			row := make([]any, statement.ColumnCount())
+			f.must(statement.Columns(row...))
+			rows = append(rows, row)
+		}
+		f.must(errors.Join(statement.Err(), statement.Close()))
+		return rows
+	}
+	var text strings.Builder
+	for _, table := range all("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN ('unsealed', 'outbox', 'lock', 'own') ORDER BY name") {
+		fmt.Fprintf(&text, "%s: %#v\n", table[0], all(fmt.Sprintf("SELECT * FROM %s ORDER BY 1", table[0])))
+	}
+	return text.String()
 }
 
 func payment(amount string) string { return strings.Replace(smallPayment, "5.00", amount, 1) }
@@ -134,6 +163,11 @@ func TestTwoHostsShareTheirSumsAndApprovals(t *testing.T) {
 	hosts[1].ask("all", "Approve", `{"reference": "large"}`, 403, "SAME_PERSON")
 	hosts[1].ask(Approve, "Decline", `{"reference": "large"}`, 200, "declined")
 	hosts[0].ask(Approve, "Approve", `{"reference": "large"}`, 400, "declined")
+	_, err := commit(t.Context(), f.Gateway, func(tx *store.Tx) bool {
+		tx.AddTry("", store.Try{}) // Its empty values are not null.
+		return true
+	})
+	f.must(err)
 	if got := strings.Count(f.sameLog(hosts[1]), `"instructed"`); got != calls+1 {
 		t.Errorf("the log has %d instructions", got)
 	}
