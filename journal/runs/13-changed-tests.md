@@ -552,3 +552,4 @@ A further model, which had written none of them, read the last changes:
 | The independent judge holds a reservation's end, list and movements to what its parts have left | It went by the amount that was reserved, which is the same for one without parts. |
 | `TestOneMemberCannotHaveManyCyclesIndexedAtOnce` and the tests of `exempt` are given a network | Those shares are now counted by firm. Only their setup has changed. |
 | The independent check's operators also keep a client account | It is one more item of the agenda on real processes, and in one of four simulated seeds from a million on. Earlier seeds are as they were. |
+| `TestGateways/StockClients` looks for all its tools first | Without grpcurl it was skipped halfway, and left an unmatched side that failed the next part. |
