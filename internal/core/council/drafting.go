@@ -132,10 +132,10 @@ func (t *Tally) DraftDue() func() Draft {
 	return func() Draft {
 		if m.Mend {
 			t.rows.Mend(struck, request, members)
-			return Draft{Mend: true, Mended: fresh}
+			return Draft{Mend: true, Mended: fresh, Hurried: t.rows.Hurried()}
 		}
 		fit := t.rows.Draft(struck, request, members)
-		return Draft{Legs: fit.Legs, Wanting: fit.Wanting, Whole: t.rows.MayAbandonDraft()}
+		return Draft{Legs: fit.Legs, Wanting: fit.Wanting, Whole: t.rows.MayAbandonDraft(), Hurried: t.rows.Hurried()}
 	}
 }
 

@@ -30,6 +30,8 @@ type Draft struct {
 	Wanting []protocol.Account
 	// Mend says that it is only a mend, which has neither. Whole says that it is no repair, and so counts only once five authorities have it.
 	Mend, Whole bool
+	// Hurried says that the next draft will be a whole one.
+	Hurried bool
 	// Mended is how many obligations were new to a mend.
 	Mended int
 }

@@ -74,6 +74,9 @@ func (t *Tally) Mend(struck []uint32, request Request, members int) {
 // A replacement is what a whole draft has taken the place of.
 type replacement struct{ draft *draft }
 
+// Hurried reports whether a repair has run out of steps, so that the next draft will be a whole one.
+func (t *Tally) Hurried() bool { return t.draft != nil && t.draft.hurried }
+
 // MayAbandonDraft reports whether AbandonDraft would do anything.
 func (t *Tally) MayAbandonDraft() bool { return t.replaced != nil }
 

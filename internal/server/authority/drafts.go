@@ -155,6 +155,9 @@ func (d *drafter) serve(ctx context.Context, g *gathering) {
 			d.node.Log.Info("fitted a draft", "cycle", g.cycle, "mark", earlier+1, "legs", len(draft.Legs), "before_cutoff", left, "took", took)
 			d.times.Note(earlier, left, took)
 		}
+		if draft.Hurried {
+			d.times.ExpectWhole()
+		}
 		d.mu.Unlock()
 		g.change(func(t *council.Tally) { t.PassMark(draft) })
 		d.nudge()

@@ -53,6 +53,13 @@ func (t *Timetable) Note(earlier int, left, took time.Duration) {
 	}
 }
 
+// ExpectWhole says that the next draft will be a whole one. No mend can be made meanwhile, so none is called for that the cut would abandon.
+func (t *Timetable) ExpectWhole() {
+	if len(t.firsts) > 0 {
+		t.expected = max(t.expected, 2*t.firsts[len(t.firsts)-1])
+	}
+}
+
 // NoteCall takes the time that was left at this authority's first vote for a mend.
 func (t *Timetable) NoteCall(left time.Duration) { t.called = left }
 

@@ -103,3 +103,12 @@ func TestNoMendIsCalledForThatASlowLogWouldOrderWithTheCut(t *testing.T) {
 		t.Error("a mend of 100 ms whose vote takes 400 should be called for 450 ms before the cut-off, and not 350")
 	}
 }
+
+func TestNoWholeDraftIsCalledForThatTheCutWouldAbandon(t *testing.T) {
+	var table Timetable
+	table.Note(0, time.Minute, 10*time.Second)
+	table.ExpectWhole()
+	if opens, closes := table.Window(1, 1e6, 5*time.Minute, 150*time.Millisecond); closes < 10*time.Second || opens <= closes {
+		t.Errorf("a whole draft may begin from %v to %v before the cut-off", opens, closes)
+	}
+}
