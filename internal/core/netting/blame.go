@@ -24,8 +24,6 @@ type shortfallList struct {
 	ranks []int
 	// sellers is nil, or has for each the number of the seller's securities account. To look one up takes three cache misses in a row.
 	sellers []uint32
-	// given says that a fit has the shortfalls, so their memory cannot be used again.
-	given bool
 }
 
 // inStripe returns the part of the list that is in one stripe.

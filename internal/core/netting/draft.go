@@ -54,7 +54,7 @@ func (s *accountSet) addAll(e *entry) {
 }
 
 // Draft fits, by obligation, all that a large tally has so far but those at some sorted positions.
-// It keeps the funds, which must not change. More may be added afterwards.
+// It keeps the funds, which must not change, and the next call may change the exclusions that this one returns. More may be added afterwards.
 // The next draft, and a fit with [Request.FromDraft], begin from this one,
 // unless a party to those is beyond the given count of members. There are no legs if no draft could be made.
 //
@@ -127,7 +127,7 @@ func (t *Tally) redraft(struck []uint32, request Request, members int, described
 		}
 		if !fit.Unsearched {
 			t.draft.listFailures()
-			t.draft.makeRoom(described)
+			t.draft.makeRoom()
 			t.named = newBitmap(t.count)
 			t.namedSince = t.length
 		}
@@ -173,7 +173,11 @@ func newDraft(b largeBook, request Request) *draft {
 	f := newFitting(b, request)
 	f.touched = new(accountSet)
 	d := &draft{waitingRoom: newWaitingRoom(f), wasStruck: slices.Clone(b.struck)}
-	d.grow()
+	room := 0
+	if request.leisurely { // A rush may open as many accounts again, and there is time to prepare for that now.
+		room = min(d.count, mostRoom)
+	}
+	d.grow(room)
 	for number := range uint32(d.count) {
 		f.touched.add(number)
 	}
@@ -192,24 +196,24 @@ func newDraft(b largeBook, request Request) *draft {
 	return d
 }
 
-// grow makes room for the obligations and accounts that are new.
-func (d *draft) grow() {
+// grow makes room for the obligations and accounts that are new, and for so many more accounts.
+func (d *draft) grow(room int) {
 	for _, set := range []*bitmap{&d.out, &d.aside, &d.wasStruck, &d.listed, &d.blamed[payment], &d.blamed[delivery]} {
 		*set = set.grown(d.length)
 	}
 	for _, set := range []*bitmap{&d.touched.has, &d.moved, &d.wanting, &d.shortAtFirst} {
 		*set = set.grown(d.count)
 	}
-	d.resize(d.count, 0)
+	d.resize(d.count, room)
 }
 
 func extended[T any](list []T, length int) []T { return append(list, make([]T, length-len(list))...) }
 
-// resized returns a list of a length, with room for so many more. To move millions can take half a second, so one that it moves can grow by three quarters.
+// resized returns a list of a length, with room for so many more. To move millions can take half a second, so one that it moves can grow by a quarter.
 func resized[T any](list []T, length, room int) []T {
 	if cap(list) < length+room {
 		old := list
-		list = make([]T, len(old), length+max(room, min(length*3/4, mostRoom)))
+		list = make([]T, len(old), length+max(room, min(length/4, mostRoom)))
 		parallel.GuardedStretches(len(old), pagedItems, func(start, end int) { copy(list[start:], old[start:end]) })
 	}
 	claim(list[len(list) : length+room])
@@ -238,16 +242,12 @@ func (d *draft) resize(length, room int) {
 	parallel.GuardedEach(len(lists), func(i int) { lists[i]() })
 }
 
-// makeRoom allocates, while there is time, what the next repair will need. A draft has more time than a mend, and prepares for a rush.
-func (d *draft) makeRoom(forRush bool) {
+// makeRoom allocates, while there is time, what the next repair will need.
+func (d *draft) makeRoom() {
 	for _, set := range []*bitmap{&d.out, &d.aside, &d.struck, &d.wasStruck, &d.listed, &d.blamed[payment], &d.blamed[delivery]} {
 		*set = resized(*set, len(*set), len(*set)/16)
 	}
-	room := d.count / 16
-	if forRush {
-		room = min(d.count/4, mostRoom/2)
-	}
-	d.resize(d.count, room)
+	d.resize(d.count, d.count/16)
 	d.moves.reserve()
 	d.wanted.reserve()
 	d.reserveBlame()
@@ -260,7 +260,7 @@ func (d *draft) repair(b largeBook, request Request) bool {
 	}
 	d.largeBook = b
 	d.steps = 0
-	d.grow()
+	d.grow(0)
 	d.touchRefunded(request.Funds)
 	d.Request = request
 	d.dealWaits()

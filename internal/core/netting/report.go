@@ -34,7 +34,6 @@ func (d *draft) describe() Fit {
 	blamed := d.blameAgain()
 	fit.Excluded = slices.Clip(blamed.shortfalls)
 	fit.Lost = blamed.lost
-	d.shortfalls.given = true
 	d.listMoved()
 	fit.Legs = d.moves.give()
 	fit.Wanting = d.wanted.give()
@@ -122,10 +121,7 @@ func (d *draft) blameAgain() shortfallList {
 	})
 	if keeps {
 		d.shortfalls = list
-		d.unused.sellers = old.sellers[:0]
-		if !old.given {
-			d.unused.shortfalls = old.shortfalls
-		}
+		d.unused = shortfallList{shortfalls: old.shortfalls, sellers: old.sellers[:0]}
 	}
 	return list
 }

@@ -94,7 +94,8 @@ func (t *Timetable) Window(drafts, unfitted int, cycle, balanceCheck time.Durati
 		slowest := slices.Max(append([]time.Duration{0}, t.firsts...))
 		return min(max(min(usualLead, cycle/usualPart), 3*slowest, time.Duration(unfitted)*slowestRow, 4*balanceCheck), cycle/2), 2 * balanceCheck
 	}
-	closes = 2*balanceCheck + t.expected
-	opens = min(max(t.left/shrinkage, closes+balanceCheck+t.expected/2), t.left*2/3)
+	expected := max(t.expected, t.overhead+t.perRow*time.Duration(unfitted))
+	closes = 2*balanceCheck + expected
+	opens = min(max(t.left/shrinkage, closes+balanceCheck+expected/2), t.left*2/3)
 	return opens, closes
 }
