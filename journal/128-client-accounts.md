@@ -43,3 +43,9 @@ The design derived an account's key from the firm's seed. That was not built:
 - A new key for the firm would have changed all 16, and a stolen seed would have outlived its own replacement until each was replaced too.
 
 So each account has an ordinary key file. A move must replace the key in the same motion, or the old firm would keep control.
+
+## Runs of the independent check
+
+Nine simulated seeds passed. Six of them enacted an owner, and three went through the whole story.
+Two runs on real processes, with cycles of 1 s at 600 and at 100 trades a second, gave up waiting for a backlog to settle. The host was overloaded: the log made about four blocks a second from the start, and half the cycles settled.
+8de6182f, which has no accounts, failed in the same way at 600. A run with cycles of 3 s, 30 trades a second and only pauses passed, with accounts' trades settled, cancelled, short and suspended.
