@@ -50,4 +50,12 @@ A trade without dates asks the calendar nothing. `BenchmarkCalendar` has what a 
 | 100 holidays in a map, looked up for each day | 590 to 810, in two runs |
 | 100 holidays in a sorted list, with one search for each count | 164 to 188 |
 
+`BenchmarkStages` shows no cost to plain rows. These are a shard's nanoseconds a row, in three alternating runs on a busy host, whose noise could hide a fifth:
+
+| | before | after |
+| --- | --- | --- |
+| a venue's trade | 181 to 211 | 118 to 151 |
+| a signed trade | 337 to 586 | 327 to 499 |
+| a side that is kept | 1,994 to 2,409 | 1,962 to 2,542 |
+
 With a weekend, a node keeps eight calendar days where it kept six. A forward side leaves its signed row for good, in about 200 bytes.

@@ -34,3 +34,5 @@ A first request makes no event. The counterparty's gateway would show it as a re
 
 24 random histories with defaults, such requests and changes of the calendar passed their oracle and the audit. They had few closes that outlived their opens: 8 were given up and 1 defaulted, of 94.
 Eight simulated seeds passed with the operators made to suspend, default, halt and declare holidays. The independent check sends no request to give up a close.
+
+`TestShortRun` stalled once afterwards, on four cores of a host with a load of 160. It settled a cycle of 1 s every 3 s and never caught up. It had not yet enacted a default or a calendar, and had no wrong answer. Whether the host was the only cause is not known.
