@@ -44,6 +44,7 @@ These are from the model of [118](118-silence-and-rushes.md), with one authority
 | one and a half times | 0 | 111,000 | 574 | 1,000 |
 
 The first column is the first rule's gain, and the next two the second's. The cost is at the onset of a venue's flood, on a host with under a third of that capacity: calls take up to 1.8 s, where they took 0.8.
+On a starved host the second rule may also cost others in a flood. `TestCyclesSettleInAFlood` had a median acknowledgement of 0.9 and 1.0 s with it and 0.5 s without, at a load of about 145. Finality was the same.
 
 **What failed.** Members first had the same credit, at a quarter of the rows. But a retry costs ten times what a new row does. Under `TestAFloodStarvesNobody/retries` acknowledgement p99 was 4.4 s with that credit and 2.4 without, in one run each.
 The venues' credit was then added to the window, and the onset took 2.35 s. It now only tops the window up.
