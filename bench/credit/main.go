@@ -38,8 +38,8 @@ import (
 var (
 	program = flag.String("korvane", "./korvane", "the `program` to measure")
 	cycle   = flag.Duration("cycle", 30*time.Second, "the length to which the workload's cycles are stretched")
-	lead    = flag.Duration("lead", 10*time.Second, "how long before the cut-off borrowers ask")
-	late    = flag.Float64("late", 3.3, "the `percent` of each cycle's trades that come after they have asked, as in an even flow with cycles of five minutes")
+	lead    = flag.Duration("lead", 10*time.Second, "how long before the cut-off the last borrower asks; the first does half as long again before")
+	late    = flag.Float64("late", 5, "the `percent` of each cycle's trades that come after they have asked, as in an even flow with cycles of five minutes")
 	cycles  = flag.Int("cycles", 0, "play only so many cycles, unless it is 0")
 	limit   = flag.Uint64("limit", 1<<50, "each borrower's limit, in `cents`; with 0 nobody borrows")
 	haircut = flag.Uint64("haircut", 10, "in `percent`")
@@ -55,8 +55,8 @@ const (
 
 func main() {
 	flag.Parse()
-	if flag.NArg() != 1 || *lead >= *cycle {
-		log.Fatal("give the folder of a workload, and a lead that is shorter than the cycle")
+	if flag.NArg() != 1 || *lead*3/2 >= *cycle {
+		log.Fatal("give the folder of a workload, and a lead of under two thirds of the cycle")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx)
@@ -113,7 +113,7 @@ func run(ctx context.Context) (err error) {
 
 // stretch spreads each cycle's trades evenly before the borrowers ask, but for the late ones, which it spreads over the last half of the lead.
 func (m *market) stretch() {
-	length, asks, played := float64(cycle.Milliseconds()), float64((*cycle - *lead).Milliseconds()), 0
+	length, asks, played := float64(cycle.Milliseconds()), float64((*cycle - *lead*3/2).Milliseconds()), 0
 	for played < len(m.Trades) && (*cycles == 0 || m.cycles < *cycles) {
 		rows := m.Trades[played:]
 		for i := range rows {
@@ -126,7 +126,7 @@ func (m *market) stretch() {
 		for i := range rows {
 			at := asks * float64(i) / early
 			if float64(i) > early {
-				at = length - (length-asks)/2*(float64(len(rows)-i))/(float64(len(rows))-early)
+				at = length - (length-asks)/3*(float64(len(rows)-i))/(float64(len(rows))-early)
 			}
 			rows[i].AtMs = float64(m.cycles)*length + at
 			m.value += float64(rows[i].Cash)
@@ -168,7 +168,7 @@ func (m *market) makeFolders(ctx context.Context) error {
 	return create(lender, store.Lender, m.Members...)
 }
 
-// lend runs the gateways until the workload's last cycle has settled.
+// lend runs the gateways until the workload's last trade has had its last try.
 func (m *market) lend(ctx context.Context, stage *replay.Stage) error {
 	c := client.New(stage.Network, client.ProofsOnDemand())
 	defer c.Close()
@@ -218,10 +218,11 @@ func (m *market) lend(ctx context.Context, stage *replay.Stage) error {
 	if err := starting.Wait(); err != nil {
 		return err
 	}
-	if err := idle.For(ctx, time.Until(stage.At(float64(m.cycles)*float64(m.CycleMs)))); err != nil {
+	last := m.cycles + m.CarryCycles
+	if err := idle.For(ctx, time.Until(stage.At(float64(last)*float64(m.CycleMs)))); err != nil {
 		return err
 	}
-	if _, _, err := stage.AwaitCycle(ctx, m.cycles); err != nil {
+	if _, _, err := stage.AwaitCycle(ctx, last); err != nil {
 		return err
 	}
 	firm, err := as(lender)

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -59,7 +60,7 @@ running. It then prints what is borrowed and what is left. docs/members/CREDIT.m
   korvane gateway borrow --stop`,
 	}
 	f.bind(cmd, store.Borrower)
-	cmd.Flags().DurationVar(&f.lead, "lead", 0, "how long before the cut-off to ask; 0 means 10s, or less if cycles are short")
+	cmd.Flags().DurationVar(&f.lead, "lead", 0, "how long before the cut-off to ask, at least; 0 means 10s, or less if cycles are short")
 	cmd.MarkFlagsMutuallyExclusive("limit", "stop")
 	return cmd
 }
@@ -97,7 +98,7 @@ func (f *creditFlags) change(cmd *cobra.Command, args []string, currency protoco
 	given := cmd.Flags().Changed
 	named := len(args) == 1
 	if named != given("limit") && !f.stop || f.lead < 0 {
-		return c, fmt.Errorf("BAD_FIELD: give a member's name together with --limit or --stop, and no lead below 0")
+		return c, errors.New("BAD_FIELD: give a member's name together with --limit or --stop, and no lead below 0")
 	}
 	c.Alone = given("limits") || f.stop && !named
 	if named {

@@ -92,7 +92,7 @@ func DescribeCredit(tx *store.Tx, net *protocol.Network) *gw.GetCreditResponse {
 		}
 		for _, s := range standings {
 			if _, known := net.Member(s.Party); !known && s.Note == "" && s.Loans == 0 {
-				s.Note = string(protocol.UnknownMember) + ": No member is known by this name."
+				s.Note = string(protocol.UnknownMember) + ": No member of this name is known. A command knows only those of the genesis."
 			}
 			m.Lines = append(m.Lines, &gw.CreditLine{
 				Counterparty: s.Party, Limit: Money(net, s.Limit), Lent: Money(net, s.Lent), Overdue: Money(net, s.Overdue), Agreed: Money(net, s.Agreed),

@@ -175,14 +175,14 @@ func (d *desk) update(ctx context.Context, net *protocol.Network, committed uint
 	})
 }
 
-// cancelLapsed takes off the staff's lists the sides that still await approval or an answer, and can no longer match.
+// cancelLapsed takes off the staff's lists the sides that still await approval or a lasting answer, and can no longer match.
 func (d *desk) cancelLapsed(ctx context.Context, loans []store.Loan) error {
 	references, err := store.View(ctx, d.Store, func(tx *store.Tx) (references []string) {
 		for _, l := range loans {
 			if l.State != lapsed {
 				continue
 			}
-			if e := tx.Entry(referenceOf(d.role, l)); e != nil && (e.Unsent() || e.Outcome == store.Unknown) {
+			if e := tx.Entry(referenceOf(d.role, l)); e != nil && (e.Unsent() || e.Outcome == store.Unknown || e.Outcome == "provisional") {
 				references = append(references, e.Reference)
 			}
 		}
