@@ -38,8 +38,8 @@ import (
 var (
 	program = flag.String("korvane", "./korvane", "the `program` to measure")
 	cycle   = flag.Duration("cycle", 30*time.Second, "the length to which the workload's cycles are stretched")
-	lead    = flag.Duration("lead", 10*time.Second, "how long before the cut-off the last borrower asks; the first does half as long again before")
-	late    = flag.Float64("late", 5, "the `percent` of each cycle's trades that come after they have asked, as in an even flow with cycles of five minutes")
+	lead    = flag.Duration("lead", 10*time.Second, "how long before the cut-off borrowers ask; on a few cores their reads are rationed, and need more")
+	late    = flag.Float64("late", 3.3, "the `percent` of each cycle's trades that come after they have asked, as in an even flow with cycles of five minutes")
 	cycles  = flag.Int("cycles", 0, "play only so many cycles, unless it is 0")
 	limit   = flag.Uint64("limit", 1<<50, "each borrower's limit, in `cents`; with 0 nobody borrows")
 	haircut = flag.Uint64("haircut", 10, "in `percent`")
@@ -55,8 +55,8 @@ const (
 
 func main() {
 	flag.Parse()
-	if flag.NArg() != 1 || *lead*3/2 >= *cycle {
-		log.Fatal("give the folder of a workload, and a lead of under two thirds of the cycle")
+	if flag.NArg() != 1 || *lead >= *cycle {
+		log.Fatal("give the folder of a workload, and a lead that is shorter than the cycle")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx)
@@ -111,9 +111,9 @@ func run(ctx context.Context) (err error) {
 	return err
 }
 
-// stretch spreads each cycle's trades evenly before the borrowers ask, but for the late ones, which it spreads over the last half of the lead.
+// stretch spreads each cycle's trades evenly before the borrowers ask, but for the late ones, which it spreads over the last fifth of the lead.
 func (m *market) stretch() {
-	length, asks, played := float64(cycle.Milliseconds()), float64((*cycle - *lead*3/2).Milliseconds()), 0
+	length, asks, played := float64(cycle.Milliseconds()), float64((*cycle - *lead).Milliseconds()), 0
 	for played < len(m.Trades) && (*cycles == 0 || m.cycles < *cycles) {
 		rows := m.Trades[played:]
 		for i := range rows {
@@ -126,7 +126,7 @@ func (m *market) stretch() {
 		for i := range rows {
 			at := asks * float64(i) / early
 			if float64(i) > early {
-				at = length - (length-asks)/3*(float64(len(rows)-i))/(float64(len(rows))-early)
+				at = length - (length-asks)/5*(float64(len(rows)-i))/(float64(len(rows))-early)
 			}
 			rows[i].AtMs = float64(m.cycles)*length + at
 			m.value += float64(rows[i].Cash)

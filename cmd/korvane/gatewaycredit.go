@@ -60,7 +60,7 @@ running. It then prints what is borrowed and what is left. docs/members/CREDIT.m
   korvane gateway borrow --stop`,
 	}
 	f.bind(cmd, store.Borrower)
-	cmd.Flags().DurationVar(&f.lead, "lead", 0, "how long before the cut-off to ask, at least; 0 means 10s, or less if cycles are short")
+	cmd.Flags().DurationVar(&f.lead, "lead", 0, "how long before the cut-off to ask; 0 means 10s, or less if cycles are short")
 	cmd.MarkFlagsMutuallyExclusive("limit", "stop")
 	return cmd
 }

@@ -100,7 +100,7 @@ func TestAMemberThatIsShortBorrowsUntilItHasTheCash(t *testing.T) {
 	first, second, borrower := m.gatewayWith(cyd, hung), m.gatewayWith(cyd, hung), m.gatewayWith(ada, hung)
 	terms := []string{"--limit", "2000.00", "--collateral", "bonds.csv", "--rate", "50"}
 	m.has(m.admin(cyd, append([]string{"lend", ada}, terms...)...), "Ada: limit 2000.00, lent 0.00", "left 2000.00")
-	m.admin(ada, append([]string{"borrow", cyd, "--lead", "1s"}, terms...)...)
+	m.admin(ada, append([]string{"borrow", cyd, "--lead", "1400ms"}, terms...)...)
 	feed := &lending{market: m, from: client.Cursor{Cycle: 1}, open: map[string]uint64{}}
 
 	// The purchase is its own collateral, so it settles with the first loan.

@@ -2,7 +2,6 @@ package credit
 
 import (
 	"context"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A borrower asks at least usualLead before the cut-off, or a part in leadPart of a short cycle. That is at least leastLead, or a third of the cycle.
+// A borrower asks usualLead before the cut-off, or a part in leadPart of a short cycle. That is at least leastLead, or half the cycle.
 const usualLead, leadPart, leastLead = 10 * time.Second, 5, 2 * time.Second
 
 type borrower struct {
@@ -32,11 +31,11 @@ func (b *borrower) turn(ctx context.Context) (time.Duration, error) {
 	}
 	net, now := b.Firm.Network(), b.Now()
 	t, length := termAt(net, now, terms.Rate), lengthAt(net, now)
-	lead, pause := min(usualLead, max(length/leadPart, leastLead), length/3), min(longestPause, length/10)
+	lead, pause := min(usualLead, max(length/leadPart, leastLead), length/2), min(longestPause, length/10)
 	if terms.LeadMS > 0 {
-		lead = min(time.Duration(terms.LeadMS)*time.Millisecond, length)
+		lead = time.Duration(terms.LeadMS) * time.Millisecond
 	}
-	if early := t.cutoff.Sub(now) - staggered(lead, b.Firm.Name()); early > 0 {
+	if early := t.cutoff.Sub(now) - lead; early > 0 {
 		return min(early, pause), nil
 	}
 	if !t.cutoff.Equal(b.looked) {
@@ -46,11 +45,6 @@ func (b *borrower) turn(ctx context.Context) (time.Duration, error) {
 		b.looked = t.cutoff
 	}
 	return pause, nil
-}
-
-// staggered adds up to half to a lead, by the firm's name. If all members read at one instant, the authorities would ration them as a crowd.
-func staggered(lead time.Duration, firm string) time.Duration {
-	return lead + lead/512*time.Duration(sha256.Sum256([]byte(firm))[0])
 }
 
 // look asks for what the firm lacks in a cycle, unless a gateway has. It then sends whatever that one has not.

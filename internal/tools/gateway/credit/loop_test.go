@@ -305,7 +305,7 @@ func TestGatewaysBorrowAShortfallOnce(t *testing.T) {
 		}
 		racing.Wait()
 	}
-	look(15*time.Second, false)
+	look(11*time.Second, false)
 	w.stands(&b.desk, 0, 0, 1000_00, "", 0)
 	look(10*time.Second, true)
 	w.stands(&b.desk, 0, 189_00, 811_00, "", 0)
