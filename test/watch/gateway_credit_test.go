@@ -76,7 +76,7 @@ func (g gateway) line() *gw.CreditLine {
 	return append(c.Lending.GetLines(), c.Borrowing.GetLines()...)[0]
 }
 
-// Ada has 100.00, and buys for 1,000.00. Cyd lends, from two gateways.
+// Ada has 100.00, and buys for 1,000.00. Cyd lends, from gateways on two hosts.
 func TestAMemberThatIsShortBorrowsUntilItHasTheCash(t *testing.T) {
 	t.Parallel()
 	c := createWith(t, localnet.Options{}, func(g *protocol.Genesis) {
@@ -97,7 +97,11 @@ func TestAMemberThatIsShortBorrowsUntilItHasTheCash(t *testing.T) {
 	}
 	m.has(m.admin(cyd, "lend"), "There is no limit")
 
-	first, second, borrower := m.gatewayWith(cyd, hung), m.gatewayWith(cyd, hung), m.gatewayWith(ada, hung)
+	first, borrower := m.gatewayWith(cyd, hung), m.gatewayWith(ada, hung)
+	m.tool(harness.Korvane(t), "backup", "--gateway", cyd, cyd+"-second")
+	elsewhere := m
+	elsewhere.desk = "-second"
+	second := elsewhere.gatewayWith(cyd, hung)
 	terms := []string{"--limit", "2000.00", "--collateral", "bonds.csv", "--rate", "50"}
 	m.has(m.admin(cyd, append([]string{"lend", ada}, terms...)...), "Ada: limit 2000.00, lent 0.00", "left 2000.00")
 	m.admin(ada, append([]string{"borrow", cyd, "--lead", "1400ms"}, terms...)...)
@@ -131,7 +135,7 @@ func TestAMemberThatIsShortBorrowsUntilItHasTheCash(t *testing.T) {
 		return line.Overdue != "0.00" && strings.HasPrefix(line.Note, "NOT_MATCHED")
 	})
 
-	// The lender's own limit binds, whatever the borrower believes. So do its daily sums.
+	// The lender's own limit binds, whatever the borrower believes, and at a host that has missed the last loans. So do its daily sums.
 	m.admin(cyd, "lend", ada, "--limit", "1000.00")
 	lowered := feed.read()
 	lender := m.gatewayWith(cyd, hung)
