@@ -152,7 +152,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [132 Coupons and redemptions](132-coupons-and-redemptions.md) | Read holders from their own journals, name a coupon by its date and fix its terms, and redeem by purchase | An index by security; ids from the record cycle; postings in bulk | 6,000 holders are paid in 0.8 s. The quota of first payments was the limit | c528c4ef |
 | [133 Parts of a reservation](133-parts-of-a-reservation.md) | Split a part off at the ledger, and let the rest keep its digest | Release all, and reserve the part and the rest again | Statements show only what moved, and old programs still verify the last certificate | 168b6bcd |
 | [142 Sides, and dated rows](142-sides-and-dated-rows.md) | Cache a side's fields and seal, and let plain rows have a few timings | One signature for a member's many sides (reasoned); huge pages | A pair's stages cost a tenth less, far short of the target. A dated row costs half | 6e5470ff |
-| [143 A rush beside long jobs](143-a-rush-beside-long-jobs.md) | Keep threads to spare, and never close the window below what was lately answered | The same credit for members; one pool of cores (reasoned) | A message waits 2 ms beside long jobs, where it waited 30 | cddce99f |
+| [143 A rush beside long jobs](143-a-rush-beside-long-jobs.md) | Keep threads to spare, and never close the window below what was lately answered | The same credit for members; one pool of cores (reasoned) | A message waits 2 ms beside long jobs, where it waited 30 | d0811821 |
 | [133 Parts of a reservation](133-parts-of-a-reservation.md) | Split a part off at the ledger, and let the rest keep its digest | Release all, and reserve the part and the rest again | Statements show only what moved, and old programs still verify the last certificate | |
 | [136 The gateway's journal](136-the-gateways-journal.md) | Keep encrypted rows beside the log, named by the seal, and hold a transaction open until it is sealed | Records in the log; undoing every loss; turns by record numbers | Restores catch up, and hosts act as one. A lone call takes about 5 ms longer | |
 | [137 The gateway's archive](137-the-gateways-archive.md) | Move finished instructions to a second database, and keep the index | Hashes of references; a file for each day | A folder grows by 35 bytes for a side, from 405 | |
