@@ -553,3 +553,5 @@ A further model, which had written none of them, read the last changes:
 | `TestOneMemberCannotHaveManyCyclesIndexedAtOnce` and the tests of `exempt` are given a network | Those shares are now counted by firm. Only their setup has changed. |
 | The independent check's operators also keep a client account | It is one more item of the agenda on real processes, and in one of four simulated seeds from a million on. Earlier seeds are as they were. |
 | `TestGateways/StockClients` looks for all its tools first | Without grpcurl it was skipped halfway, and left an unmatched side that failed the next part. |
+| The test of rings within an ordinary market allows half a point of the rings, and a quarter of version 3's steps on the same book | Stricter. It allowed half a point of the whole book, and keeps its other limit on steps. [The knots were improved](../141-vast-knots-and-stuck-resellers.md#dealers) to pass it, from 0.69 points to 0.37. |
+| Seven slow tests of `netting/search`, and `TestARepairedDraftKeepsEveryPromise`, are long tests | They are otherwise unchanged. The race detector no longer runs them. |

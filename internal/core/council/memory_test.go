@@ -19,6 +19,17 @@ func TestTheDefaultRulesKeepTheCouncilWithinEightGigabytes(t *testing.T) {
 	}
 }
 
+// These are the totals and the hosts of docs/operators/CAPACITY.md, under "What the rules allow".
+func TestTheHostsThatTheManualGivesForLargerTotalsHoldThem(t *testing.T) {
+	const sidesAndCaches = 1.7e9
+	for _, tier := range []struct{ obligations, book, host int64 }{{4e6, 13e6, 16e9}, {6e6, 13e6, 20e9}, {60e6, 60e6, 160e9}} {
+		net := cast.New(cast.WithSize(600, 1), defaultRules, func(g *protocol.Genesis) { g.ObligationTotal, g.BookTotal = tier.obligations, tier.book }).Net
+		if need := WorstMemory(net); need > tier.host-sidesAndCaches {
+			t.Errorf("with %+v, the council needs %.1f GB at the worst", tier, float64(need)/1e9)
+		}
+	}
+}
+
 // docs/operators/CAPACITY.md gives the tier of 10,000 a second the same host.
 func TestTheNextTiersTotalsFitItsHost(t *testing.T) {
 	t.Parallel()

@@ -172,9 +172,10 @@ func (f *fitting) findKnots(short []shortAccount, risen []uint32, fresh int) (kn
 		}
 	}
 	knots = slices.DeleteFunc(knots, func(k knot) bool { return k.held == nil })
-	for i, k := range knots {
-		if k.measure.deliveries >= max(leastKnot, f.limits.Small/vastPart) {
+	for i, sampled := 0, 0; i < len(knots) && sampled < 2*mostKnotRows; i++ {
+		if deliveries := knots[i].measure.deliveries; deliveries >= max(leastKnot, f.limits.Small/vastPart) {
 			f.sampleVast(&knots[i])
+			sampled += deliveries
 		}
 	}
 	slices.SortFunc(knots, func(a, b knot) int {

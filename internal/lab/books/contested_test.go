@@ -18,7 +18,7 @@ var (
 )
 
 // BenchmarkSlowestSeeds plays markets of the shape contested as version 4 does, with drafts and without, and sets their value beside version 3's.
-// It names the five whose worst cycle was the slowest. Give it -benchtime 1x. With -cycles it prints a line for each seed.
+// Version 3 has no drafts here, so the drafts' figures include what any drafting costs. It names the five whose worst cycle was the slowest. Give it -benchtime 1x. With -cycles it prints a line for each seed.
 func BenchmarkSlowestSeeds(b *testing.B) {
 	type result struct {
 		worst time.Duration
