@@ -156,6 +156,8 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [133 Parts of a reservation](133-parts-of-a-reservation.md) | Split a part off at the ledger, and let the rest keep its digest | Release all, and reserve the part and the rest again | Statements show only what moved, and old programs still verify the last certificate | |
 | [136 The gateway's journal](136-the-gateways-journal.md) | Keep encrypted rows beside the log, named by the seal, and hold a transaction open until it is sealed | Records in the log; undoing every loss; turns by record numbers | Restores catch up, and hosts act as one. A lone call takes about 5 ms longer | |
 | [137 The gateway's archive](137-the-gateways-archive.md) | Move finished instructions to a second database, and keep the index | Hashes of references; a file for each day | A folder grows by 35 bytes for a side, from 405 | |
+| [140 A fixed most for every stage](140-a-fixed-most-for-every-stage.md) | Cap each stage that a cut-off waits for, and name whoever may still be owed an exchange | One clock for all stages; totals that fit 16 GB | The slowest hostile pair takes 15 s and not 60; ten seconds are not reached | 55681c65 |
+| [141 Vast knots and stuck resellers](141-vast-knots-and-stuck-resellers.md) | Untie a sample of a vast knot, and give up whole trails for a reseller's cash | A choosier peel with the search | An issue of 15 million is drafted in 9 s and not 28; a syndicate's in 1 s and not 10 | 55681c65 |
 | [144. The close of a record day, in full](144-the-record-day-in-full.md) | The target's run on 15 hosts, with limited mandates and faults |
 
 ## Bugs

@@ -2,7 +2,7 @@
 
 - **Severity:** delay
 - **Who is affected:** All members, if two members have millions of dated trades due at once.
-- **What happens:** Each attempt to settle the cycle takes over a minute longer. Nothing is lost.
+- **What happens:** Each attempt to settle the cycle takes up to 15 s longer. Nothing is lost.
 - **What to do:** Operators can suspend the two members.
 
 ## Record
@@ -30,7 +30,7 @@ It was taken back.
 
 A pair's excess could take turns, even in a book that has room. But the market's own largest pair is far over the test's bound, and all its trades must be tried in one cycle. So only weights could tell the two apart before a first try.
 
-Version 4 abandons a late draft, and [caps the search](../111-prompt-netting.md#the-caps) that a cut-off waits for. The exchanges have version 3's steps, so expect most of these times.
+Those are version 3's. With version 4's [fixed most for every stage](../140-a-fixed-most-for-every-stage.md), the slowest known pair took 15 s an attempt on a busy host, at 2.1 million, and 8 s at 13.2.
 
 ## Tests
 

@@ -36,7 +36,7 @@ These are single attempts at full size, with 600 honest members, cash at half of
 | 29 million | [thrifty](../98-bounding-a-cycle.md#time) | 547 | 35 |
 
 So in the fullest book this bug and [the five minutes](five-minutes-not-bounded.md) pull against each other, and more steps cure neither. At any size a hostile pair could draw most of that larger reserve, so it was not kept. If every obligation is marked urgent, 599 are named in any attempt.
-Version 4 at first [capped one account's steps](../111-prompt-netting.md#the-caps), which also named the largest dealer in a book of 3 million. It has version 3's steps again.
+Version 4 at first [capped one account's steps](../111-prompt-netting.md#the-caps), which also named the largest dealer in a book of 3 million. It then had version 3's steps again, and now has [a fixed most](../140-a-fixed-most-for-every-stage.md#what-it-gained) in repairs and attempts. That names 119 at 4 million, and all 600 at 29.
 A cure needs exchanges that do not read a dealer's whole account in each round.
 
 ## Tests

@@ -2,7 +2,7 @@
 
 - **Severity:** delay
 - **Who is affected:** Networks with about 30 million trades in a cycle, many of them short.
-- **What happens:** Netting can take two minutes for one attempt on two cores, and over four minutes for three attempts. Nothing is lost.
+- **What happens:** Netting can take 35 s for one attempt on four cores, and a cycle may have three. Nothing is lost.
 - **What to do:** Give the authorities more cores, or lower the totals.
 
 ## Record
@@ -43,7 +43,7 @@ These are single runs of `BenchmarkSlowestBooks` on two cores of a busy host. Ti
 
 By adding those up, three attempts at any known book take under four and a half minutes, where they took nearly six. The slowest is the honest book of 29 million, which is [not thrifty](honest-members-named-spenders.md). A draft that begins late can add over a minute, and the budget of steps allows far worse books than any that we know.
 
-Version 4 abandons a late draft, and [caps the search](../111-prompt-netting.md#the-caps) that a cut-off waits for. The exchanges have version 3's steps, so expect most of these times.
+Those are version 3's. Version 4 abandons a late draft, and gives [every stage a fixed most](../140-a-fixed-most-for-every-stage.md). An attempt at 29 million then took 31 to 35 s on four busy cores, where 10 s on eight are wanted.
 
 ## Tests
 
