@@ -150,7 +150,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [132 Coupons and redemptions](132-coupons-and-redemptions.md) | Read holders from their own journals, name a coupon by its date and fix its terms, and redeem by purchase | An index by security; ids from the record cycle; postings in bulk | 6,000 holders are paid in 0.8 s. The quota of first payments was the limit | |
 | [134 Automatic credit](134-automatic-credit.md) | Count each loan in the folder until the network shows its end, and send its side as an ordinary instruction | Netting a roll against its close; a second look in each cycle | A roll needs room in the limit twice | |
 | [132 Coupons and redemptions](132-coupons-and-redemptions.md) | Read holders from their own journals, name a coupon by its date and fix its terms, and redeem by purchase | An index by security; ids from the record cycle; postings in bulk | 6,000 holders are paid in 0.8 s. The quota of first payments was the limit | c528c4ef |
-| [133 Parts of a reservation](133-parts-of-a-reservation.md) | Split a part off at the ledger, and let the rest keep its digest | Release all, and reserve the part and the rest again | Statements show only what moved, and old programs still verify the last certificate | 168b6bcd |
+| [133 Parts of a reservation](133-parts-of-a-reservation.md) | Split a part off at the ledger, and let the rest keep its digest | Release all, and reserve the part and the rest again | Statements show only what moved, and old programs still verify the last certificate | d3ab4be2 |
 | [142 Sides, and dated rows](142-sides-and-dated-rows.md) | Cache a side's fields and seal, and let plain rows have a few timings | One signature for a member's many sides (reasoned); huge pages | A pair's stages cost a tenth less, far short of the target. A dated row costs half | 6e5470ff |
 | [143 A rush beside long jobs](143-a-rush-beside-long-jobs.md) | Keep threads to spare, and never close the window below what was lately answered | The same credit for members; one pool of cores (reasoned) | A message waits 2 ms beside long jobs, where it waited 30 | d0811821 |
 | [133 Parts of a reservation](133-parts-of-a-reservation.md) | Split a part off at the ledger, and let the rest keep its digest | Release all, and reserve the part and the rest again | Statements show only what moved, and old programs still verify the last certificate | |
