@@ -139,7 +139,7 @@ func (s *sealService) order(ctx context.Context, seal *protocol.GatewaySeal, now
 	}
 	submit := func() {
 		if s.inFlight.Acquire(seal) {
-			_ = s.node.Orderer.SubmitFor(seal.Firm, machine.GatewaySealsEntry(*seal)) // If the pool is full, the next turn tries again.
+			_ = s.node.Orderer.SubmitFor(now.net.FirmNamed(seal.Firm), machine.GatewaySealsEntry(*seal)) // If the pool is full, the next turn tries again.
 		}
 	}
 	_ = apiserver.Insist(ctx, submit, func(ctx context.Context) error { // It fails only with its context, which never ends.

@@ -5,7 +5,7 @@
 //   - A folder's seal is replaced only by one that its firm has signed, that names it, and that has a higher number. So no seal is taken twice.
 //   - A firm has at most [protocol.MaxSealedFolders] folders. The first seal of one more must name that of the idlest, which is dropped.
 //   - No other seal is ever dropped, not even when the firm's key is replaced.
-//   - A block takes at most [protocol.MaxSealsPerBlock] seals of one firm.
+//   - A block takes at most [protocol.MaxSealsPerBlock] seals of one firm and its accounts.
 package sealbook
 
 import (
@@ -101,11 +101,13 @@ func (k *Block) Apply(net *protocol.Network, e machine.Entry) {
 	if k.taken == nil {
 		k.taken = map[string]int{}
 		k.rows = machine.Rows[protocol.GatewaySeal]{
-			Read:      protocol.ReadGatewaySeal,
-			Answered:  func(s *protocol.GatewaySeal) bool { return !k.book.Awaits(k.net, s) },
-			Postponed: func(s *protocol.GatewaySeal) bool { return k.taken[s.Firm] == protocol.MaxSealsPerBlock },
-			Check:     func(seals []protocol.GatewaySeal) []protocol.Reason { return k.net.CheckGatewaySeals(seals) },
-			Take:      k.take,
+			Read:     protocol.ReadGatewaySeal,
+			Answered: func(s *protocol.GatewaySeal) bool { return !k.book.Awaits(k.net, s) },
+			Postponed: func(s *protocol.GatewaySeal) bool {
+				return k.taken[k.net.FirmNamed(s.Firm)] == protocol.MaxSealsPerBlock
+			},
+			Check: func(seals []protocol.GatewaySeal) []protocol.Reason { return k.net.CheckGatewaySeals(seals) },
+			Take:  k.take,
 		}
 	}
 	k.rows.Apply(e)
@@ -116,7 +118,7 @@ func (k *Block) take(s *protocol.GatewaySeal) {
 	replaced := k.book.Find(k.net, s.Firm, s.Folder)
 	others := slices.DeleteFunc(slices.Clone(k.book.at(place)), func(f Folder) bool { return f.ID == replaced.ID })
 	k.book.set(place, append(others, Folder{ID: s.Folder, Latest: s.Latest}))
-	k.taken[s.Firm]++
+	k.taken[k.net.FirmNamed(s.Firm)]++
 }
 
 // Append appends the book to a snapshot. Before protocol version 4 that is nothing.
