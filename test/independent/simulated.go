@@ -74,7 +74,7 @@ func draw(seed uint64) (s settings, start time.Time) {
 		s.faults, s.workers, s.standsBy = []fault{f}, [7]int{1, 1, 1, 1, 1, 1, 1}, f.name == workersLost
 	}
 	s.agenda = append([]func(*run, *rand.Rand){}, some(dice, agenda, dice.IntN(3)/2)...)
-	if seed >= 1e6 && seed%4 == 0 {
+	if seed >= 1e6 && seed%4 == 0 && !endsInDisaster(seed) { // A recovery is judged whole only if the operators have no other business.
 		s.agenda = append(s.agenda, (*run).keepAccount)
 	}
 	if dice.IntN(5) == 0 {
