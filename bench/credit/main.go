@@ -97,6 +97,7 @@ func run(ctx context.Context) (err error) {
 		g.SideTotal = defaults.SideTotal
 		o.Binary = *program
 	}}
+	options.Timeout = time.Duration(m.CarryCycles)**cycle + 2*timeout // The gateways go on after the last trade.
 	if *limit > 0 {
 		if err := m.makeFolders(ctx); err != nil {
 			return err
