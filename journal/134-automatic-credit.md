@@ -28,3 +28,29 @@ A folder can be new, restored, or ahead of a recovered network. It then reads al
   It must be for half at least, or a cent could use up the lender's daily sum of face value.
 - A haircut of `0.02` may be 2% as a spreadsheet stores it. A column in which every figure is that small needs percent signs.
 - A close that fails for good stops its line. Counting it for ever would need a command to write it off.
+
+## Measured
+
+`bench/credit` plays 12 cycles of 40,000 trades, with a haircut of 10%, limits that never bind, and the last 3.3% of each cycle's trades after the borrowers have asked.
+The 15 nodes, the lender, 600 borrowers and the load shared four cores of a host whose load average was 50 to 280. Cycles and leads were stretched for that.
+Without credit, the model settles 78% of `cash20` in the first cycle, and 88% of `dealercash`. The target is 99%.
+
+| book | cycle, lead | cycles that credit missed | value in its first cycle | peak credit, of a cycle's value | finality: median, worst, ms |
+| --- | --- | --- | --- | --- | --- |
+| `dealercash`, 3 cycles, no trades held back | 30 s, 20 s | 0 | 99.97% | 15.8% | 125, 203 |
+| `dealercash`, beside another cluster | 60 s, 45 s | 0 | **99.95%** | not printed, since the replay's watchdog ended the run | 661, 943 |
+| `cash20` | 30 s, 20 s | 1 | **98.56%** | 42.2%, in up to 392 repos | 156, 631 |
+| `cash20`, with leads spread by name | 30 s, 15 to 22 s | 4 | 95.49% | 42.1% | 353, 1,342 |
+
+So **`cash20` has not yet met its target.** In the cycles that it did not miss, at most one repo failed to open, and the credit was the model's 42.5%.
+All four runs are from before the gateway had its journal. Four more of `cash20` were stopped. One had a lead of 10 s, and three [missed cycles](bugs/credit-misses-a-cycle.md): two beside builds on the same cores,
+and one, with the journal and a lead of 27 s, at a load of 280, in most of its cycles. We have not told that load apart from what the journal costs. The default lead of 10 s has yet to be run on a quiet host.
+
+The limit is the readers' ration, and not the work. An authority spent about 0.5 s of a cycle on all the reads, but 600 reads of funding took 8 s when the host was calm, since its timers ran late.
+
+## What failed
+
+- **A second look,** at a third of the lead, was to cover late trades. It doubled the crowd, which then lasted until the cut-off and held up the lender's feed: with a lead of 10 s, 14 to 152 repos opened where some 200 were needed.
+  The margin covers nearly all that it could gain.
+- **Spreading the leads** over half as long again did not help. Eighty members a second are still a crowd. The host was busier in that run, so it shows no harm either.
+- A borrower first read its positions again for the bonds that nothing moves. `Funding` now keeps those that it has read. That was not timed apart.
