@@ -143,10 +143,13 @@ func (c *Council) sparesFrom(disturbed bool) uint64 {
 // apply brings the note of the obligation at a position up to date.
 func (c carrying) apply(n *note, position int) {
 	if charged := c.spared.charged(position); charged != 0 {
-		n.spared++
+		n.spare()
 		n.charged = charged
 	}
 }
+
+// spare gives an obligation one more try.
+func (n *note) spare() { n.spared++ }
 
 // places counts the spared obligations that members have signed, or those that venues have sent.
 type places struct {

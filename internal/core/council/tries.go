@@ -52,7 +52,7 @@ func (e expiry) triesOf(n note, savedFor uint64) tries {
 	if !e.reached(&n, savedFor) {
 		return t
 	}
-	n.spared++
+	n.spare()
 	if e.reached(&n, savedFor) {
 		t |= beyondSparing
 	}

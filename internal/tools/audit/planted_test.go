@@ -141,10 +141,10 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/lots/draw.go", "if int64(fallen+book.Carried()) > room.Total {", "if int64(fallen+book.Carried()) < 0 {"},
 		},
 		"is carried beyond its last day": {
-			{"../../core/council/commitment.go", "n.last < e.next.Day", "n.last+1 < e.next.Day"},
+			{"../../core/council/tries.go", "n.last < e.next.Day", "n.last+1 < e.next.Day"},
 		},
 		"is an open, and is left open until its close is due": {
-			{"../../core/council/commitment.go", "if n.repo.OverAt(e.next) {", "if false {"},
+			{"../../core/council/tries.go", "if n.repo.OverAt(e.next) {", "if false {"},
 		},
 		"is a close, and is not rejected for a party's default": {
 			{"../../core/council/govern.go", "note(&last.defaults, int(m), a.Cycle)", "note(&last.defaults, int(m), 0)"},
