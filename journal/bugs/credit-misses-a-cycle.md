@@ -5,3 +5,5 @@ so that settlement goes on. All the borrowers' reads then end late together, and
 
 This was seen with 15 nodes and 600 borrowers on four cores of an overloaded host. [Journal 134](../134-automatic-credit.md) has the runs. It is a limit of the design: settlement does not wait for a loan.
 A borrower that sees `automatic credit is held up` in its gateway's log can ask earlier, with `--lead`.
+
+No test shows this yet.
