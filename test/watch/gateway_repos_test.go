@@ -94,9 +94,12 @@ func TestACloseIsGivenUpThroughAGatewayAndACommand(t *testing.T) {
 	lender.instruct("UNCLEAR", "giveUpClose", named("R1"), "refused BAD_FIELD")
 	lender.instruct("GIVE", "giveUpClose", repo, "awaiting_approval SECOND_PERSON")
 	giveUp := []string{"request-cancel", "--give-up-close", "--timeout=2m", "--member", bob, "--buyer", ada, "--seller", bob, "--trade-id", "R1", "--trade-date", strings.ReplaceAll(m.today, "-", "")}
+	borrower.instruct("GIVE", "giveUpClose", repo, "awaiting_approval SECOND_PERSON")
+	borrower.approve("GIVE", "saved CANCELLATION_REQUESTED")
 	c.prints(0, ": requested", giveUp...)
 	lender.approve("GIVE", "saved CANCELLED")
 	c.prints(0, "cancelled", giveUp...)
+	borrower.instruct("GIVE", "giveUpClose", repo, "saved CANCELLED")
 	await(t, "the close to end", func() bool { return borrower.find("R1").Status.Parts[1].Reason == "CANCELLED" })
 	lender.answers("GET", "iso20022?reference=R1&part=2", "", 200, "sese.024", "CANI")
 }

@@ -348,7 +348,7 @@ func (n *names) resume(o *order) {
 	case o.fault == nil && n.barMayBeLost(o):
 		stop(e, map[string]protocol.Reason{declined: declining, cancelled: cancelling}[e.Outcome])
 		n.Save(e)
-	case !lost && o.cancels && o.fault == nil && waitsForOther(e):
+	case !lost && o.fault == nil && o.asksAgain():
 	case !lost && e.Outcome != store.Unknown && e.Outcome != provisional && e.Outcome != store.Stopped:
 		o.result = resultOf(e)
 		return

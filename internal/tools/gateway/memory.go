@@ -56,6 +56,11 @@ func waitsForOther(e *store.Entry) bool {
 	return e.Outcome == saved && protocol.Reason(resultOf(e).Reason).Kept()
 }
 
+// asksAgain reports whether it is a request that waits for the counterparty's, which a repeat sends again.
+func (o *order) asksAgain() bool {
+	return (o.cancels || o.GetGiveUpClose() != nil) && waitsForOther(&o.entry)
+}
+
 // refreshSides tells repeats of unmatched sides what has become of them. That they were saved is true even if the network is away.
 func (g *Gateway) refreshSides(ctx context.Context, orders []*order) {
 	orders = those(orders, func(o *order) bool { return o.row != nil && waitsForOther(&o.entry) })

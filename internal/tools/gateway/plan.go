@@ -37,6 +37,7 @@ type plan struct {
 	mandate *protocol.Mandate
 
 	// read, unless it is nil, signs nothing. It returns the result that the network has for the instruction, or nil.
+	// The sweep after a recovery needs it of every kind that has send and no mandate.
 	read sender
 	// bar returns the result of one that is stopped, and has no row. It is needed by every kind that can await approval.
 	bar sender

@@ -107,5 +107,5 @@ func closedResult() *gw.Result {
 // isClosed reports whether an entry that precedes an unlock would have to be signed again to be answered. One that a new cancellation has stopped would not.
 func (n *names) isClosed(o *order) bool {
 	e := &o.entry
-	return (e.Outcome == signed || o.cancels && waitsForOther(e) || n.mayBeLost(o)) && n.PrecedesUnlock(e)
+	return (e.Outcome == signed || o.asksAgain() || n.mayBeLost(o)) && n.PrecedesUnlock(e)
 }
