@@ -26,6 +26,8 @@ type creditReads struct {
 
 func (r creditReads) Network() *protocol.Network { return r.client.Network() }
 
+func (r creditReads) Refresh(ctx context.Context) error { return r.client.Refresh(ctx) }
+
 func (r creditReads) LastCommitted(ctx context.Context) (uint64, error) {
 	return r.client.LastCommitted(ctx)
 }

@@ -123,6 +123,12 @@ func (d *desk) follow(ctx context.Context) (news bool, _ error) {
 	if err != nil || committed == d.followed {
 		return false, err
 	}
+	if loans != nil { // By the timetable of an earlier configuration version, the open cycle's loans could seem to have lapsed.
+		if err := d.Firm.Refresh(ctx); err != nil {
+			return false, err
+		}
+		net = d.Firm.Network()
+	}
 	loans = slices.DeleteFunc(loans, func(l store.Loan) bool { return !l.Cutoff.Before(net.Cutoff(committed + 1)) })
 	if len(loans) > 0 {
 		if err := d.update(ctx, net, committed, loans); err != nil {

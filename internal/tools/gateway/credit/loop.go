@@ -34,6 +34,7 @@ type Gateway interface {
 type Network interface {
 	Name() string
 	Network() *protocol.Network
+	Refresh(context.Context) error
 	LastCommitted(context.Context) (uint64, error)
 	Trades(context.Context, ...protocol.Identity) ([]client.Trade, error)
 	OpenTrades(context.Context, client.OpenQuery) iter.Seq2[client.Outcome, error]

@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,6 +76,15 @@ type process struct {
 	// dies has it end before it sends, and offers is the next page of its feed.
 	dies   bool
 	offers []client.Event
+	// outdated, unless it is nil, is the configuration version that it has until it refreshes.
+	outdated *protocol.Network
+}
+
+func (p *process) Network() *protocol.Network { return cmp.Or(p.outdated, p.net) }
+
+func (p *process) Refresh(context.Context) error {
+	p.outdated = nil
+	return nil
 }
 
 func (w *world) loop() *Loop {
@@ -118,7 +128,6 @@ func (w *world) Cancel(_ context.Context, references []string) error {
 }
 
 func (w *world) Name() string                                  { return w.name }
-func (w *world) Network() *protocol.Network                    { return w.net }
 func (w *world) LastCommitted(context.Context) (uint64, error) { return w.committed, nil }
 
 func (w *world) Funding(context.Context, func(int)) (*client.Funding, error) { return &w.funding, nil }
@@ -260,6 +269,22 @@ func TestAnotherGatewaySendsWhatOneDidNotLiveTo(t *testing.T) {
 	if cash := w.sent["credit-1"].Cash; cash != 900_00 {
 		t.Errorf("the side is for %d", cash)
 	}
+}
+
+func TestALoanDoesNotLapseByAnOutdatedTimetable(t *testing.T) {
+	w := newWorld(t, "Bank", store.Lender, "Ada")
+	w.reach(9, 8)
+	w.must(w.loop().lender().hear(t.Context(), w.ask("Ada", "1", 1000, 900_00)))
+
+	// A gateway starts with the genesis, whose cycles were longer.
+	g := w.net.Genesis
+	g.CycleMS *= 2
+	genesis, err := protocol.NewNetwork(g)
+	w.must(err)
+	restarted := w.loop().lender()
+	restarted.Firm.(*process).outdated = genesis
+	w.must(restarted.hear(t.Context()))
+	w.stands(&restarted.desk, 0, 900_00, 100_00, "", 1)
 }
 
 func TestAFolderCountsTheLoansThatItHasForgotten(t *testing.T) {
