@@ -97,15 +97,27 @@ func (g *Gateway) named(ctx context.Context, account string) (*Gateway, error) {
 	if a := g.as(account); a.lacksAccount() == nil {
 		return a, nil
 	}
-	g.learnOfAccounts(ctx)
+	err := g.learnOfAccounts(ctx)
 	a := g.as(account)
+	if err != nil && g.mayOwn(account) {
+		return a, err
+	}
 	return a, a.lacksAccount()
 }
 
-func (g *Gateway) learnOfAccounts(ctx context.Context) {
+func (g *Gateway) learnOfAccounts(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout/4)
 	defer cancel()
-	_ = g.client.Refresh(ctx) // Nothing is signed for an account that is refused, so that is safe even if it is out of date.
+	return g.client.Refresh(ctx)
+}
+
+// mayOwn reports whether the gateway has an account's key, and knows only the genesis. That is so if it was started in an outage.
+func (g *Gateway) mayOwn(account string) bool {
+	if account == "" || g.accounts.readKey == nil || g.client.Network().ConfigVersion > 0 {
+		return false
+	}
+	_, err := g.accounts.readKey(account)
+	return err == nil
 }
 
 // An accountKey signs with the key that the network lists for an account, while the firm owns that.
@@ -195,7 +207,7 @@ func (n *names) checkAccount(o *order) error {
 			return errOtherAccount(n.order(e), firm)
 		}
 	}
-	if len(n.g.owned()) == 0 {
+	if n.g.account == nil && len(n.g.owned()) == 0 {
 		return nil
 	}
 	for _, e := range n.Tx.About(store.ChangesNaming(o.Reference), 0) {
@@ -215,18 +227,24 @@ func ownReferenceIn(t *gw.Target) string {
 	return t.GetReference()
 }
 
+func lacksAnAccount(in *gw.Instruction) bool {
+	return in.GetAccount() == "" && ownReferenceIn(store.TargetOf(in)) != ""
+}
+
 // fillAccounts gives a change that names only a reference the account of its target. It leaves the firm's own instructions with none.
+// It goes by the folder, since a gateway that has just started may have yet to learn that the firm has accounts.
 func (g *Gateway) fillAccounts(ctx context.Context, instructions []*gw.Instruction) (err error) {
-	lacksOne := func(in *gw.Instruction) bool { return in.Account == "" && ownReferenceIn(store.TargetOf(in)) != "" }
-	if len(g.owned()) > 0 && slices.ContainsFunc(instructions, lacksOne) {
-		_ = g.catchUp(ctx) // If the council is away, nothing is answered.
+	if slices.ContainsFunc(instructions, lacksAnAccount) {
+		if len(g.owned()) > 0 {
+			_ = g.catchUp(ctx) // If the council is away, nothing is answered.
+		}
 		inCall := map[string]*gw.Instruction{}
 		for _, in := range slices.Backward(instructions) {
 			inCall[in.Reference] = in
 		}
-		_, err = store.View(ctx, g.store, func(tx *store.Tx) bool {
+		_, err = store.View(store.AsNoTask(ctx), g.store, func(tx *store.Tx) bool {
 			for _, in := range instructions {
-				if !lacksOne(in) {
+				if !lacksAnAccount(in) {
 					continue
 				}
 				target := ownReferenceIn(store.TargetOf(in))
@@ -256,21 +274,21 @@ func (g *Gateway) instructByAccount(ctx context.Context, instructions []*gw.Inst
 		return g.accounts.house.instructOwn(ctx, instructions, sources)
 	}
 	if slices.ContainsFunc(instructions, func(in *gw.Instruction) bool { return g.as(in.Account).lacksAccount() != nil }) {
-		g.learnOfAccounts(ctx)
+		_ = g.learnOfAccounts(ctx) // If that fails, an account that the firm may own is in doubt.
 	}
 	// The firm's own part includes the accounts that it lacks, whose plans are refusals. So no caller can make a call have many parts.
-	places := map[*Gateway][]int{}
+	places := map[string][]int{}
 	for i, in := range instructions {
-		a := g.accounts.house
-		if g.owns(in.Account) {
-			a = g.as(in.Account)
+		var account string
+		if places[in.Account] != nil || g.owns(in.Account) || g.mayOwn(in.Account) {
+			account = in.Account
 		}
-		places[a] = append(places[a], i)
+		places[account] = append(places[account], i)
 	}
 	orders, failures := make([]*order, len(instructions)), make(chan error, len(places))
-	for a, own := range places {
+	for account, own := range places {
 		go func() {
-			part, err := a.instructOwn(ctx, at(instructions, own), at(sources, own))
+			part, err := g.as(account).instructOwn(ctx, at(instructions, own), at(sources, own))
 			for i, o := range part {
 				orders[own[i]] = o
 			}

@@ -150,6 +150,13 @@ func checkVersion(ctx context.Context, c *client.Client, s *store.Store, timeout
 	return nil
 }
 
+// learnAtStart gives the network a moment to tell of its amendments, since a client begins with the genesis, and so with no accounts.
+func (g *Gateway) learnAtStart(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, min(g.timeout/4, probeInterval))
+	defer cancel()
+	_ = g.client.Refresh(ctx) // A gateway needs no network to start.
+}
+
 func (g *Gateway) isVenue() bool {
 	_, ok := g.client.Network().Venue(g.firm.Name())
 	return ok

@@ -135,12 +135,13 @@ func withResults(ctx context.Context, orders []*order) []*order {
 	return orders
 }
 
-// refresh learns of amendments before it is believed that a member, a venue or a security is unknown. If the network
-// does not answer, the instruction is in doubt: it may be good, but cannot be sent.
+// refresh learns of amendments before it is believed that a member, an account, a venue or a security is unknown. If the
+// network does not answer, the instruction is in doubt: it may be good, but cannot be sent.
 func (g *Gateway) refresh(ctx context.Context, orders []*order) {
+	mayOwn := g.mayOwn(g.accountName())
 	doubted := those(orders, func(o *order) bool {
 		r, ok := errors.AsType[*refusal](o.fault)
-		return ok && r.reason.Dated()
+		return ok && (r.reason.Dated() || r.reason == unknownAccount && mayOwn)
 	})
 	if doubted == nil {
 		return
@@ -257,8 +258,8 @@ func (n *names) admit(o *order, day *allowance) {
 	case o.fault == nil && o.row != nil:
 		o.fault = n.checkRepeated(o)
 	}
-	if o.fault == nil {
-		o.fault = n.checkAccount(o)
+	if _, certain := errors.AsType[*refusal](o.fault); !certain { // One that is in doubt is not checked again.
+		o.fault = cmp.Or(n.checkAccount(o), o.fault)
 	}
 	if earlier := n.Refusal(e.Body); earlier != nil {
 		r := resultOf(&store.Entry{Result: earlier})

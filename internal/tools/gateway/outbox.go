@@ -21,6 +21,9 @@ func (g *Gateway) takeDisplaced(tx *store.Tx) {
 	}
 	last := tx.LastNumber()
 	for _, call := range calls {
+		for i := range call {
+			followTarget(tx, &call[i].Entry)
+		}
 		for len(call) > 0 {
 			account := accountOf(&call[0].Entry)
 			count := slices.IndexFunc(call, func(d store.Displaced) bool { return accountOf(&d.Entry) != account })
@@ -30,6 +33,18 @@ func (g *Gateway) takeDisplaced(tx *store.Tx) {
 			g.as(account).names(tx).takeAgain(call[:count], last)
 			call = call[count:]
 		}
+	}
+}
+
+// followTarget gives a hold the account of its target, which may have been known only to the other host.
+func followTarget(tx *store.Tx, e *store.Entry) {
+	in, err := instructionOf(e)
+	if err != nil || in.GetHold() == nil || !lacksAnAccount(in) {
+		return
+	}
+	if target := tx.Entry(in.GetHold().Reference); target != nil {
+		in.Account = accountOf(target)
+		e.Body = encode(in)
 	}
 }
 

@@ -59,6 +59,7 @@ func (g *Gateway) Serve(ctx context.Context, address string, certificate *tls.Ce
 	if certificate == nil && !site.IsLoopback(host) {
 		return fmt.Errorf("%s can be reached from other hosts, so it needs a TLS certificate", address)
 	}
+	g.learnAtStart(ctx)
 	port, err := net.Listen("tcp", address)
 	if err != nil {
 		return err

@@ -185,6 +185,9 @@ func AsOneTask(ctx context.Context) context.Context {
 	return context.WithValue(ctx, taskKey{}, new(atomic.Uint64))
 }
 
+// AsNoTask returns a context for a read that keeps no entry's number, and so need not end its task.
+func AsNoTask(ctx context.Context) context.Context { return context.WithValue(ctx, taskKey{}, nil) }
+
 // Continues reports whether the task of a context, if it has one, may go on.
 func (tx *Tx) Continues(ctx context.Context) bool {
 	seen, _ := ctx.Value(taskKey{}).(*atomic.Uint64)
