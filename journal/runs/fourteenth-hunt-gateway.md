@@ -22,3 +22,8 @@ Somebody who wrote none of these read their code, and tried them as a firm on 15
 
 The authorities' bounds on records, and that a firm gets only its own. Whoever has an account's key shares its firm's room, as the specification says, and so can push out the firm's records.
 A client account that has its own gateway and moves to another firm leaves its records behind, so its older backups would lock. Neither was tried.
+
+## Runs that did not end
+
+The script for [effective-release-called-refused](../bugs/effective-release-called-refused.md) found no kill at the right moment, so it showed nothing.
+Of five long tests of gateways after the fixes, three passed. The other two had not ended when the run's own limit of 250 s did, at a load of 500.
