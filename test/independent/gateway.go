@@ -252,11 +252,19 @@ func (k *desk) payAcrossARestore() {
 	k.observe(commandsObey, "a gateway's folder is restored", err == nil, err)
 	k.start()
 	k.killDuring(func(g gateway) { g.ask(k.ctx, k.token, "Instruct", transfer.call()) })
+	// The network would answer a replay as before even if the folder had forgotten it. Only the folder knows what a reference has named.
+	r := k.instructUnlessLocked(instruction{reference: side.reference, kind: transfer.kind, contents: transfer.contents})
+	k.observe(gatewaySaves, "a folder that has gone back knows a later reference", r.Reason == "REFERENCE_REUSED", r)
 	for _, i := range []instruction{transfer, side} {
-		r := reply{Outcome: "unknown"}
-		for r.Outcome == "unknown" && r.Reason != "FOLDER_LOCKED" && sleep(k.ctx, cycle/5) {
-			r = k.survivor.ask(k.ctx, k.token, "Instruct", i.call())
-		}
+		r = k.instructUnlessLocked(i)
 		k.observe(gatewaySaves, "a folder that has gone back catches up, and takes a replay for a repeat", r.Outcome == "saved", r)
 	}
+}
+
+func (k *desk) instructUnlessLocked(i instruction) reply {
+	r := reply{Outcome: "unknown"}
+	for r.Outcome == "unknown" && r.Reason != "FOLDER_LOCKED" && sleep(k.ctx, cycle/5) {
+		r = k.survivor.ask(k.ctx, k.token, "Instruct", i.call())
+	}
+	return r
 }

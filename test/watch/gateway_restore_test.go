@@ -444,6 +444,7 @@ func aCopyActsBesideTheOther(m market) {
 	standby.instruct("k2", "trade", m.deal("k2", "1.00"), "signed")
 	primary.instruct("k2", "trade", m.deal("k3", "1.00"), "refused REFERENCE_REUSED")
 	primary.instruct("k3", "trade", m.deal("k2", "1.00"), "refused TRADE_REPEATED")
+	primary.instruct("k5", "trade", m.deal("k5", "1.00"), "signed")
 	standby.instruct("k4", "trade", m.deal("k4", "1.00"), "signed")
 }
 
