@@ -27,3 +27,5 @@ A client account that has its own gateway and moves to another firm leaves its r
 
 The script for [effective-release-called-refused](../bugs/effective-release-called-refused.md) found no kill at the right moment, so it showed nothing.
 Of five long tests of gateways after the fixes, three passed. The other two had not ended when the run's own limit of 250 s did, at a load of 500.
+One of those, `TestAFolderThatCatchesUpTakesAReplayForARepeat`, had already failed: a repeat at the restored folder got `NOT_SEALED`, since its decision was taken back. That answer is safe.
+The likely cause is that catching up took longer than the 2 s for which a decision waits. The same case passed when it was run alone, which does not clear it.
