@@ -216,6 +216,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [An eleventh hunt](runs/eleventh-hunt.md) | 2bfc28eb, the long tests' orders of events, and the round's last costs |
 | [A twelfth hunt: the promises](runs/twelfth-hunt-promises.md) | Version 4's promises, held against records of faults under load, and those that no run exercised |
 | [A thirteenth hunt: the promises](runs/thirteenth-hunt-promises.md) | Mends, offered heads, the extra try and columns, held against records of faults under load |
+| [A fourteenth hunt: the promises](runs/fourteenth-hunt-promises.md) | The calendar, default, accounts and the gateway's journal under faults, stalls on a starved host, and what the judge does not cover |
 | [A twelfth hunt](runs/twelfth-hunt-gateway-and-payments.md) | The gateway's seal and payments without ids, on real processes |
 | [A twelfth hunt: kinds and allowances](runs/twelfth-hunt-kinds-and-allowances.md) | Free deliveries, payments alone and mandates' allowances, on real processes |
 | [A twelfth hunt: reading](runs/twelfth-hunt-reading.md) | Version 4's replicated code, where its changes meet, and random stories beside 68e3ceba |

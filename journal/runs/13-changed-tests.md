@@ -555,3 +555,27 @@ A further model, which had written none of them, read the last changes:
 | `TestGateways/StockClients` looks for all its tools first | Without grpcurl it was skipped halfway, and left an unmatched side that failed the next part. |
 | The test of rings within an ordinary market allows half a point of the rings, and a quarter of version 3's steps on the same book | Stricter. It allowed half a point of the whole book, and keeps its other limit on steps. [The knots were improved](../141-vast-knots-and-stuck-resellers.md#dealers) to pass it, from 0.69 points to 0.37. |
 | Seven slow tests of `netting/search`, and `TestARepairedDraftKeepsEveryPromise`, are long tests | They are otherwise unchanged. The race detector no longer runs them. |
+
+## The reading of the changes since 8de6182f
+
+A model that wrote none of them read every changed or removed line of a test up to d064d634, but not the benchmarks' figures. It is the second reader of the table above.
+No test was deleted. Its own three repairs only add demands, and nobody else has read them.
+
+| change | as strict? |
+| --- | --- |
+| `test/long` names its tests | Yes. It names every test of a long file, `go test ./...` has the others, and no long file changes a quick test by an `init`. **An older fault showed:** it looked for packages by the exact tag `long`, so CI never ran the signer's test of a key that can be wrapped out, which has `cgo && long`. It does now, and that test passes. |
+| The scripts that start a network are long tests | Yes. One condition divides them, so each runs once. |
+| The audit's planted bugs stop at the first history | Yes. All 19 histories remain, and one is new. A bug that does not compile now fails as such. The three that moved are the same bugs. |
+| Planted bugs have no time limit | Yes, but one that hangs is now ended only by CI's own limit. |
+| The gateway's lock tests let the records lapse first | Yes, under the new Q3. Every assertion stands, and eight stories also run with the records there. |
+| `TestAnUnlockClosesWhatWasOpen`, `TestCallsThatComeTogetherShareASeal` | Yes. The first asks for one more answer, and the second has 51 calls for its two seals. |
+| `ACopyActsBesideTheOther` | Yes, under the new Q3. Its primary was only ever refused, so one that could do nothing new would have passed. It must now sign a new trade. |
+| `TestAGatewayKeepsToTheFirmsIntent` | **Stricter for catching up, and weaker in three ways.** Random stories no longer meet a locked folder, which only fixed cases now do. No word is in doubt across a restore or a change of host, which the rulebook does not promise. And a kill hits one host of two, so about half as many calls. The judge is the same, and a folder that locks itself still fails it. |
+| The independent check wants `saved` after a restore | **No.** The network answers a replay with `saved` even if the folder has forgotten all, so a gateway that neither caught up nor locked passed. The old rule caught that. The check now first uses a forgotten reference for another kind of instruction, and wants `REFERENCE_REUSED`. [The runs](fourteenth-hunt-promises.md) have that bug planted. |
+| The independent judge knows parts, closed days, defaults and accounts | Yes. Without those, each rule is what it was, and each new reason has a rule for when it may be given. |
+| Disasters' seeds keep no client account | As before. So no recovery has one. |
+| The rings within an ordinary market | Stricter. Its half point is of a smaller value, from the better of two losses, and it has a second limit on steps. `TestOpenRingsSettleNoLess` is unchanged. |
+| Eight slow tests of netting are long tests | Yes. No line of a check has changed. They have lost the race detector, where `-short` had not already skipped them. |
+| `TestCheckRequests`, and the vector of an unknown action | Yes. Both take the first number that is free. |
+| `TestASpellingHasTheHashesOfItsRows` | Yes. Its plain rows now all have the same two parties and security, since they are spelt by number. Half have a date. |
+| Other changes | Yes. They follow new signatures, or add cases. |
