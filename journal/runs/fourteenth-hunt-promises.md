@@ -30,7 +30,7 @@ So G1 failed only because the run was given up: that rule does not ask whether t
 The run in memory shows that the disk was not the only cause. In the next run, all 15 nodes together had 0.8 of a core.
 
 [`TestShortRun` had stalled](../131-default.md) at a load of 160. **The spare threads were not the cause:** the check gives its nodes `GOMAXPROCS=2`, which turns them off.
-Its second cycle already took 1.8 s, with no trade and before any fault. It went on to settle a cycle about every 3 s until it was given up, so nothing hung.
+Its second cycle already took 1.8 s, with no trade and before any node was killed. It went on to settle a cycle about every 3 s until it was given up, so nothing hung.
 Side by side, the nodes of 8de6182f had 96 processor-seconds and settled one cycle, and the new ones had 94 and settled six. The old ones' fault had not yet ended.
 So starving stalls the old code too, and nothing points to a regression. One pair of runs so starved cannot rule out a small one.
 
