@@ -7,3 +7,52 @@ If not, which step takes the time, now that mends, knots, columns, fragments and
 
 One machine cannot say. Seven authorities each check a million rows a second, which needs about 30 cores before netting, the ledgers and the drivers have any.
 The smallest cluster that answers is the target's own: 15 hosts and four drivers.
+
+## How we ran it
+
+    korvane generate --workload workload --shape close --members 6000 --securities 100000 --skew 1.28 \
+        --obligations 30000000 --cycles 6 --cycle-ms 300000 --seed SEED --shares 4 --share N
+    korvane init --hosts hosts.txt --dir cluster --workload workload/share-0 --shards 8
+    KORVANE_LOG=debug bench/host.sh serve HOST          # with bench/phases.py sample beside each node
+    bench/host.sh drive N --first DRIVER:7100 --venues 0.9 --mandate-limit 1000000000000000000
+
+The hosts were virtual AMD EPYCs with IFMA, whose traffic went through tunnels on their own cores. Every round trip was 30 ms, except within a ledger.
+The mandates' limits are judged for every row, and no row reaches them. Nodes logged at the debug level, and two authorities were profiled. **Every run was made once.**
+
+A rehearsal at a tenth had six cycles of 3 million in 30 s each, on one busy host. Its record passed. Its new issue took 1.7 s, and the other five 394 to 412 ms.
+
+## Three short runs
+
+Each had three cycles of 30 million in 120 s: the new issue, and two rushes. The disk that can lose power holds only that much.
+
+| | A: 97314eb7 | B: 146022de | C: c8b1fa70 |
+| --- | --- | --- | --- |
+| what it adds | | a repair that costs by its late rows; checkpoints that wait | fixed steps in netting; a window that trusts the cores |
+| seed | 14401 | 14402 | 14402 |
+| finality with the new issue, s | 5.7 | 8.2 | RUNC1 |
+| after the first rush | 2.3 | 6.6 | RUNC2 |
+| after the second | 7.0, with faults | 6.6 | RUNC3 |
+| acknowledgement p99 in those rushes, s | 7.0, 9.5 | not tallied | RUNC4 |
+| the record | kept all seven promises | **unchecked**: we stopped it after its third cycle | RUNC5 |
+
+**In run A the power was cut.** Six seconds before the last rush's cut-off, an authority and a replica of each ledger were cut off and lost power. Another authority was stopped for 180 ms in every 200, for 30 s.
+The proposer changes with every block, so that authority was the next proposer within a second. Started 38 s later, it had caught up after 36 s, and the replicas after 1.8 and 0.3 s.
+
+- **A:** the new issue's one mend took 25 to 45 s, on under one core, and the cut waited for it. With faults, the repair at the cut took 6 s, and began by copying slices of millions.
+  The window of intake fell from 59,000 rows to 11,000 during the rush, while a quarter of the cores were idle.
+- **B** was worse. A rush whose last rows miss the cut leaves funded accounts short, so a knot is the usual case at a close. Untying one took 2 to 4 s on one core, in each mend and at the cut. Run A's seed may just have had a smaller one.
+- **C:** mends of 3 to 4 million rows took 2.3 to 3.9 s, a third of that in copying arrays to fresh pages, and the tally was seconds behind at the cut.
+
+## Fresh memory, and huge pages
+
+On these hosts a page of 4 KB cost 17 µs when it was first touched, 2 µs after the program had freed it and touched it again, and 0.17 µs as part of a huge page. Linux gave huge pages only on request, and Go does not ask.
+So 6fe56039 asked for them, and in run B four authorities had them and three did not. Half of their heaps were then huge pages.
+
+**We expected a tenth, and saw nothing.** Beside its own time in run A, an authority with them used 0.87 to 1.01 times the processor, and one without 0.93 to 0.99. The slowest to net was one that had them. They were removed in c8b1fa70.
+The cure is not to touch fresh memory in a rush.
+
+## Checkpoints wait out the rush
+
+A shard takes a checkpoint for every 8 MB of records, which in a rush is every second, and it waited for each save before it sealed the next. Saves were 13.5% of an authority's time in run A's rush.
+Now up to 96 MB of a state machine's checkpoints wait, from a tenth of a cycle before the cut-off (12 s at most) until 2 s after it. Which checkpoints are taken is unchanged, so peers still agree on them.
+The cost is that memory, a look in each sealed volume for each new key, and up to 14 s more of the log to run again after a crash. If a cycle is not final within 2 s, the saves compete with it, as they did in run B.
