@@ -21,27 +21,30 @@ The mandates' limits are judged for every row, and no row reaches them. Nodes lo
 
 A rehearsal at a tenth had six cycles of 3 million in 30 s each, on one busy host. Its record passed. Its new issue took 1.7 s, and the other five 394 to 412 ms.
 
-## Three short runs
+## Four short runs
 
 Each had three cycles of 30 million in 120 s: the new issue, and two rushes. The disk that can lose power holds only that much.
 
-| | A: 97314eb7 | B: 146022de | C: c8b1fa70 |
-| --- | --- | --- | --- |
-| what it adds | | a repair that costs by its late rows; checkpoints that wait | fixed steps in netting; a window that trusts the cores |
-| seed | 14401 | 14402 | 14402 |
-| finality with the new issue, s | 5.7 | 8.2 | RUNC1 |
-| after the first rush | 2.3 | 6.6 | RUNC2 |
-| after the second | 7.0, with faults | 6.6 | RUNC3 |
-| acknowledgement p99 in those rushes, s | 7.0, 9.5 | not tallied | RUNC4 |
-| the record | kept all seven promises | **unchecked**: we stopped it after its third cycle | RUNC5 |
+| | A: 97314eb7 | B: 146022de | C: c8b1fa70 | D: 2a7bdab1 |
+| --- | --- | --- | --- | --- |
+| what it adds | | a repair that costs by its late rows; checkpoints that wait | fixed steps in netting; a floor under the window | no untying of what is carried; memory reserved for the rush; spare threads |
+| seed | 14401 | 14402 | 14402 | 14403 |
+| finality with the new issue, s | 5.7 | 8.2 | 0.53 | 0.5 to 0.6 |
+| after the first rush | 2.3 | 6.6 | 5.5 | 1.4 |
+| after the second | 7.0, with faults | 6.6 | 2.5 | 1.7 |
+| acknowledgement p99 in those rushes, s | 7.0, 9.5 | not tallied | 4.0, 2.8 | not tallied |
+| the record | kept all seven promises | **unchecked** | kept all seven | **unchecked** |
+
+Runs B and D were stopped after their third cycle, so their times are from the authorities' logs. A driver hears of finality about 50 ms later.
 
 **In run A the power was cut.** Six seconds before the last rush's cut-off, an authority and a replica of each ledger were cut off and lost power. Another authority was stopped for 180 ms in every 200, for 30 s.
 The proposer changes with every block, so that authority was the next proposer within a second. Started 38 s later, it had caught up after 36 s, and the replicas after 1.8 and 0.3 s.
 
 - **A:** the new issue's one mend took 25 to 45 s, on under one core, and the cut waited for it. With faults, the repair at the cut took 6 s, and began by copying slices of millions.
   The window of intake fell from 59,000 rows to 11,000 during the rush, while a quarter of the cores were idle.
-- **B** was worse. A rush whose last rows miss the cut leaves funded accounts short, so a knot is the usual case at a close. Untying one took 2 to 4 s on one core, in each mend and at the cut. Run A's seed may just have had a smaller one.
+- **B** was worse. Untying a knot took 2 to 4 s on one core, in each mend and at the cut. We guessed that rows which missed the cut had made it. It was the new issue's carried failures, untied again whenever a trade touched that bond.
 - **C:** mends of 3 to 4 million rows took 2.3 to 3.9 s, a third of that in copying arrays to fresh pages, and the tally was seconds behind at the cut.
+- **D:** about 9.5 of a rush's ten million made the cut. The two slowest hosts were 2 to 4 s behind in their tallies, so finality waited for the slowest of the other five.
 
 ## Fresh memory, and huge pages
 
@@ -55,4 +58,4 @@ The cure is not to touch fresh memory in a rush.
 
 A shard takes a checkpoint for every 8 MB of records, which in a rush is every second, and it waited for each save before it sealed the next. Saves were 13.5% of an authority's time in run A's rush.
 Now up to 96 MB of a state machine's checkpoints wait, from a tenth of a cycle before the cut-off (12 s at most) until 2 s after it. Which checkpoints are taken is unchanged, so peers still agree on them.
-The cost is that memory, a look in each sealed volume for each new key, and up to 14 s more of the log to run again after a crash. If a cycle is not final within 2 s, the saves compete with it, as they did in run B.
+In run C saves took none of the rush, and the looks in sealed volumes rose from 1.0% to 2.5%. The other costs are that memory and up to 14 s more of the log to run again after a crash. If a cycle is not final within 2 s, the saves compete with it, as they did in run B.

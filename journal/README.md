@@ -160,7 +160,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [141 Vast knots and stuck resellers](141-vast-knots-and-stuck-resellers.md) | Untie a sample of a vast knot, and give up whole trails for a reseller's cash | A choosier peel with the search | An issue of 15 million is drafted in 9 s and not 28; a syndicate's in 1 s and not 10 | 55681c65 |
 | [138 A repair costs by its late rows](138-a-repair-costs-by-its-late-rows.md) | Mark accounts as rows are posted, keep the blame between mends, and reserve memory at the whole draft | A tally that runs beside a mend (reasoned) | The cut's repair after a rush fell from 287 ms to 101, with the same exclusions. | b1631825 |
 | [139 Mends up to the cut](139-mends-up-to-the-cut.md) | Call for a mend while there is time for its overhead | A cut that abandons a mend (reasoned) | On 15 hosts the last mend began under 0.1 s before the cut-off, in a cycle without a rush. | f89dac26 |
-| [144. The close of a record day, in full](144-the-record-day-in-full.md) | The target's run on 15 hosts, with limited mandates and faults |
+| [144 The close of a record day, in full](144-the-record-day-in-full.md) | Checkpoints wait out the rush | Huge pages, which gained nothing | The target's run on 15 hosts, with limited mandates and faults | e4891872 |
 
 ## Bugs
 
