@@ -579,3 +579,9 @@ No test was deleted. Its own three repairs only add demands, and nobody else has
 | `TestCheckRequests`, and the vector of an unknown action | Yes. Both take the first number that is free. |
 | `TestASpellingHasTheHashesOfItsRows` | Yes. Its plain rows now all have the same two parties and security, since they are spelt by number. Half have a date. |
 | Other changes | Yes. They follow new signatures, or add cases. |
+
+## A planted bug whose first finding changed
+
+The history with repos gained defaults, and a close that falls due at midnight is now first found as "tried before its settlement date". That bug stays, under those words.
+A second one makes a close due a day late, so "is not tried, though its settlement date has come" still has a bug of its own.
+The three repairs of 1025a99e had a second reader: each only adds a demand or a package.

@@ -152,10 +152,14 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is a close, and is not rejected with its open": {
 			{"../../core/council/repos.go", "if !d.dates.anyLeg && d.withdrawn == 0 {", "if true {"},
 		},
-		// A close that falls due at midnight, and not at its time, upsets which legs a cycle tries.
-		"is not tried, though its settlement date has come": {
+		// A close falls due at midnight, and not at its time.
+		"obligation .* is tried before its settlement date": {
 			plant.WithoutAssertions("../../core/council"),
 			{"../../core/lots/repo.go", "Moment{Day: date, MS: r.from()}", "Moment{Day: date}"},
+		},
+		"is not tried, though its settlement date has come": {
+			plant.WithoutAssertions("../../core/council"),
+			{"../../core/lots/repo.go", "Moment{Day: date, MS: r.from()}", "Moment{Day: date.AddDays(1), MS: r.from()}"},
 		},
 		"is a close, and is tried during a suspension": {
 			{"../../core/council/due.go", "paused := d.pauseCloses()", "var paused []uint32"},
