@@ -14,6 +14,6 @@ A gateway begins with the genesis, which has no accounts. It looked for a target
 The folder alone now gives a change its account, and a gateway asks for the amendments for up to 2 s before it listens. While it knows only the genesis, an instruction for an account whose key it has is taken in doubt, like one with an unknown counterparty.
 An instruction in doubt used to skip the check for `WRONG_ACCOUNT`, and no longer does.
 
-A hold that one host took in an outage, for a client's instruction that only another host knew, was dropped when it was taken again. It now gets its target's account then. A cancellation or a release must still be repeated.
+A hold that one host took in an outage, for a client's instruction that only another host knew, was dropped when it was taken again. It now gets its target's account then. So, [later](unsealed-word-loses-its-place.md), do the other changes.
 
 The first three tests of `restart_test.go` have these cases.

@@ -36,13 +36,13 @@ func (g *Gateway) takeDisplaced(tx *store.Tx) {
 	}
 }
 
-// followTarget gives a hold the account of its target, which may have been known only to the other host.
+// followTarget gives a change the account of its target, which may have been known only to the other host.
 func followTarget(tx *store.Tx, e *store.Entry) {
 	in, err := instructionOf(e)
-	if err != nil || in.GetHold() == nil || !lacksAnAccount(in) {
+	if err != nil || !lacksAnAccount(in) {
 		return
 	}
-	if target := tx.Entry(in.GetHold().Reference); target != nil {
+	if target := tx.Entry(ownReferenceIn(store.TargetOf(in))); target != nil {
 		in.Account = accountOf(target)
 		e.Body = encode(in)
 	}
@@ -60,7 +60,8 @@ func (n *names) takeAgain(call []store.Displaced, last uint64) {
 		case o.Instruction == nil, n.Entry(d.Reference) != nil:
 		case n.yields(o, d.Since, last):
 			o.turnAway(n.Tx, errOtherHostFirst)
-			n.Refuse(d.Body, encode(o.result))
+			// The outbox no longer has it. If this decision were taken back with the refusal, a repeat would be new, and come last.
+			n.AsNote(func(tx *store.Tx) { tx.Refuse(d.Body, encode(o.result)) })
 		default:
 			orders = append(orders, o)
 		}

@@ -36,6 +36,8 @@ type decided struct {
 }
 
 // commit changes the folder, and returns once that is sealed. The function may run several times, and only the last counts. A locked folder is left as it is.
+//
+// It says NOT_SEALED only once the change is on the disk, since a firm takes that answer to mean that its instruction has a place in its order.
 func commit[T any](ctx context.Context, g *Gateway, write func(*store.Tx) T) (none T, _ error) {
 	ctx = store.AsOneTask(ctx)
 	var written *T
@@ -52,7 +54,7 @@ func commit[T any](ctx context.Context, g *Gateway, write func(*store.Tx) T) (no
 	select {
 	case d = <-p.done:
 	case <-ctx.Done():
-		return none, notSealed(ctx.Err())
+		return none, ctx.Err()
 	}
 	switch {
 	case errors.Is(d.err, store.ErrLocked):
@@ -60,7 +62,7 @@ func commit[T any](ctx context.Context, g *Gateway, write func(*store.Tx) T) (no
 	case d.err != nil:
 		return none, d.err
 	case written == nil:
-		return none, notSealed(store.ErrDisplaced)
+		return none, store.ErrDisplaced
 	case d.sealed:
 		return *written, nil
 	}
@@ -74,7 +76,7 @@ func (s *sealer) enqueue(p *proposal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.life.Err(); err != nil {
-		p.done <- decided{err: notSealed(err)}
+		p.done <- decided{err: err}
 		return
 	}
 	s.queue = append(s.queue, p)

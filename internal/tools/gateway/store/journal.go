@@ -34,6 +34,13 @@ func (tx *Tx) record(kind writeKind, apply func(*Tx)) {
 	}
 }
 
+// AsNote makes a change that outlasts the decision within which it is made, if that is taken back. The decision must leave its rows alone.
+func (tx *Tx) AsNote(write func(*Tx)) {
+	within := tx.writing
+	tx.record(note, write)
+	tx.writing = within
+}
+
 func (tx *Tx) lastLine() (name string) {
 	tx.get("SELECT number || ' ' || at FROM log ORDER BY number DESC LIMIT 1", nil, &name)
 	return name
