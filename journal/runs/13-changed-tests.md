@@ -585,3 +585,8 @@ No test was deleted. Its own three repairs only add demands, and nobody else has
 The history with repos gained defaults, and a close that falls due at midnight is now first found as "tried before its settlement date". That bug stays, under those words.
 A second one makes a close due a day late, so "is not tried, though its settlement date has come" still has a bug of its own.
 The three repairs of 1025a99e had a second reader: each only adds a demand or a package.
+
+## Two hosts' rows
+
+The gateway's `sameLog` compared two folders table by table, while either could still prune its retries by itself. `TestWhatAHostTookInAnOutageFollowsTheOthers` so failed in 2 of 192 runs on busy cores.
+It now reads each folder at one moment, and compares the same tables once both are at the same change, which they must reach. None of 480 runs then failed. It has yet to have a second reader.

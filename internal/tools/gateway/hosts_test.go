@@ -72,18 +72,27 @@ func (f *fixture) sameLog(other *fixture) string {
 	if logs[0] != logs[1] {
 		f.Errorf("one host's log is\n%s\nand the other's\n%s", logs[0], logs[1])
 	}
-	if own, others := f.rows(), other.rows(); own != others {
-		f.Errorf("one host's folder has\n%s\nand the other's\n%s", own, others)
+	for range 100 { // Either may make a note by itself meanwhile, and is then a change ahead.
+		own, ownChange := f.rows()
+		others, othersChange := other.rows()
+		if ownChange == othersChange {
+			if own != others {
+				f.Errorf("one host's folder has\n%s\nand the other's\n%s", own, others)
+			}
+			return logs[0]
+		}
+		f.must(errors.Join(f.sealer.sealAll(f.Context()), other.sealer.sealAll(f.Context()), f.sealer.sealAll(f.Context())))
 	}
+	f.Error("the hosts never come to the same change")
 	return logs[0]
 }
 
-// rows prints every table that the journal covers, with each value's type.
-func (f *fixture) rows() string {
+// rows prints every table that the journal covers, with each value's type, and the change that they are at.
+func (f *fixture) rows() (tables, change string) {
 	folder, err := sqlite3.Open(filepath.Join(f.dir, "gateway.db"))
 	f.must(err)
 	defer folder.Close()
-	f.must(folder.BusyTimeout(time.Minute))
+	f.must(errors.Join(folder.BusyTimeout(time.Minute), folder.Exec("BEGIN")))
 	all := func(query string) (rows [][]any) {
 		statement, _, err := folder.Prepare(query)
 		f.must(err)
@@ -99,7 +108,7 @@ func (f *fixture) rows() string {
 	for _, table := range all("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN ('unsealed', 'outbox', 'lock', 'own') ORDER BY name") {
 		fmt.Fprintf(&text, "%s: %#v\n", table[0], all(fmt.Sprintf("SELECT * FROM %s ORDER BY 1", table[0])))
 	}
-	return text.String()
+	return text.String(), fmt.Sprint(all("SELECT * FROM changes ORDER BY number DESC LIMIT 1"))
 }
 
 func payment(amount string) string { return strings.Replace(smallPayment, "5.00", amount, 1) }
