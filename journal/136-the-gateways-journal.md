@@ -33,11 +33,24 @@ A change also names the log's last line before it. A gateway of 68e3ceba that ru
 So the usual loss is a rollback, and the same calls run again on the other's rows. Only after an outage are committed decisions taken back. Any task that began before then fails with `unknown`, and the instructions are taken again from an outbox.
 A word that could undo another host's is then refused, and a stop goes ahead, as between two desks.
 
-Results that can be read from the network again, and settings, are committed at once and sealed later. After a loss they are made again row by row. Each has an id, or a backup that still held "add this caller" would add it again after its removal.
+Results that can be read from the network again, and settings, are committed at once and sealed later. After a loss they are made again. Each has an id, or a backup that still held "add this caller" would add it again after its removal.
 
 A read that decides what is signed first reads the council's seal. So do a caller's reads of the folder, and `Find` says 503, and never "no such reference", if it could not.
 
 If a gateway is killed once its seal is taken, its own folder lacks that change. It keeps the last one in a file, so that it does not lock after a week's rest.
+
+## A setting on a copy that is behind
+
+Settings were first made again row by row, so "end all limits" ended only those that the copy had ([bug](bugs/old-copy-keeps-replaced-limits.md)).
+
+| option | why not |
+| --- | --- |
+| The command first catches up | It would need the firm's key and the council, and nobody could remove a caller in an outage |
+| A type and an encoding for each command | Each new setting would need a second form, and the store would have to call the packages above it |
+| **Keep the setting's statements beside its rows, and run them again** | A setting must not write what it has read, so credit's terms are set column by column |
+
+The statements stay in the folder, and go when the setting is sealed. The journal has only rows, as before, so copies cannot come to differ by them.
+A setting's checks are not made again, since it has reported success. So an id that another copy has given to another member moves, in both spellings.
 
 ## Taking turns
 

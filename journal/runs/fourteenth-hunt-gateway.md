@@ -8,7 +8,7 @@ Somebody who wrote none of these read their code, and tried them as a firm on 15
 | --- | --- | --- |
 | [A restarted gateway knows no accounts](../bugs/restarted-gateway-knows-no-accounts.md), and a hold from an outage misses its account | processes, and tests | fixed |
 | [A loan lapses by an old timetable](../bugs/loan-lapses-by-old-timetable.md) | a test | fixed |
-| [An old copy keeps limits that were replaced](../bugs/old-copy-keeps-replaced-limits.md) | processes, and a test | open |
+| [An old copy keeps limits that were replaced](../bugs/old-copy-keeps-replaced-limits.md) | processes, and a test | fixed |
 
 ## Held
 

@@ -38,6 +38,11 @@ func SetParty(ctx context.Context, s *store.Store, by, member string, codes []st
 		if err := iso20022.Directory(directory).Check(); err != nil {
 			return err
 		}
+		for _, code := range codes { // A later copy of the folder may have given one to another member.
+			for _, spelling := range iso20022.Spellings(code) {
+				tx.RemoveCode(spelling)
+			}
+		}
 		tx.SetParty(member, codes)
 		tx.Log(by, "set-party", "", fmt.Sprintf("%q is %q", member, codes))
 		return nil

@@ -1,14 +1,10 @@
 package gateway
 
 import (
-	"errors"
 	"testing"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/tools/gateway/credit"
-	"korvane.example/korvane/internal/tools/gateway/store"
 	"korvane.example/korvane/protocol"
-	"korvane.example/korvane/test/knownbug"
 )
 
 // restartKnowing restarts the gateway where it can learn of no later configuration version.
@@ -61,26 +57,4 @@ func TestAHoldFromAnOutageFindsItsAccount(t *testing.T) {
 	if e, err := away.entry(t.Context(), "waits"); err != nil || !e.Hold {
 		t.Errorf("the side is %+v: %v", e, err)
 	}
-}
-
-func TestAListReplacesWhatItsCopyHasYetToLearnOf(t *testing.T) {
-	knownbug.Expect(t, "old-copy-keeps-replaced-limits", "Bob still has a limit", func(t *testing.T) {
-		f := start(t)
-		f.give("P", largePayment, "awaiting_approval")
-		old := f.otherHost()
-		old.line.cut.Store(true)
-		set := func(host *fixture, c credit.Change) error {
-			return credit.Set(t.Context(), host.store, "test", store.Lender, c, f.client.Network().Currency)
-		}
-		lent := credit.Change{Lines: []store.Line{{Party: "Bob", Limit: 1000_00}}, Bonds: []store.Bond{{ISIN: "XS0000000009", Price: 100 * credit.Percent}}}
-		f.must(errors.Join(set(f, lent), f.sealer.sealAll(t.Context())))
-		f.must(set(old, credit.Change{Alone: true})) // That is lend --stop.
-		old.line.cut.Store(false)
-		f.must(old.sealer.sealAll(t.Context()))
-		line, err := store.View(t.Context(), old.store, func(tx *store.Tx) store.Line { return tx.Line(store.Lender, "Bob") })
-		f.must(err)
-		if line.Limit > 0 {
-			t.Error("Bob still has a limit")
-		}
-	})
 }

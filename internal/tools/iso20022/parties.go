@@ -19,8 +19,8 @@ type Directory map[string]string
 
 var bic = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
 
-// spellings returns both ways to write the BIC of a head office, and the one way to write any other id.
-func spellings(id string) []string {
+// Spellings returns both ways to write the BIC of a head office, and the one way to write any other id.
+func Spellings(id string) []string {
 	if !bic.MatchString(id) || len(id) > 8 && id[8:] != "XXX" {
 		return []string{id}
 	}
@@ -30,7 +30,7 @@ func spellings(id string) []string {
 // Check refuses a directory that gives the two spellings of one BIC to different owners.
 func (d Directory) Check() error {
 	for _, id := range slices.Sorted(maps.Keys(d)) {
-		for _, other := range spellings(id) {
+		for _, other := range Spellings(id) {
 			if owner, listed := d[other]; listed && owner != d[id] {
 				return fmt.Errorf("%s and %s are one BIC, but stand for %q and %q", id, other, d[id], owner)
 			}
@@ -118,7 +118,7 @@ func (r *reading) qualified(element *node) string {
 }
 
 func (r *reading) lookUp(id string) string {
-	all := spellings(id)
+	all := Spellings(id)
 	for _, spelling := range all {
 		if owner, listed := r.Directory[spelling]; listed {
 			return owner

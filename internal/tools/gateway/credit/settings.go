@@ -27,17 +27,14 @@ var errNoBonds = errors.New("NOT_ELIGIBLE: a limit needs the lender's list of bo
 func Set(ctx context.Context, s *store.Store, by string, r store.Role, c Change, currency protocol.Currency) error {
 	now := time.Now()
 	fault, err := store.Set(ctx, s, func(tx *store.Tx) error {
-		terms := tx.CreditTerms(r)
 		var words []string
 		for _, l := range c.Lines {
-			if l.Limit > 0 && c.Bonds == nil && terms.Priced == 0 {
+			if l.Limit > 0 && c.Bonds == nil && tx.CreditTerms(r).Priced == 0 {
 				return errNoBonds
 			}
 		}
 		if c.Alone || r == store.Borrower && len(c.Lines) > 0 && c.Lines[0].Limit > 0 {
-			for _, l := range tx.Lines(r) {
-				tx.SetLine(r, store.Line{Party: l.Party})
-			}
+			tx.RemoveLines(r)
 			words = append(words, "no earlier limit")
 		}
 		for _, l := range c.Lines {
@@ -45,19 +42,17 @@ func Set(ctx context.Context, s *store.Store, by string, r store.Role, c Change,
 			words = append(words, fmt.Sprintf("%s for %q", currency.Format(l.Limit), l.Party))
 		}
 		if c.Bonds != nil {
-			tx.SetBonds(r, c.Bonds)
-			terms.Priced = uint64(now.UnixMilli())
+			tx.SetBonds(r, c.Bonds, now)
 			words = append(words, fmt.Sprintf("a list of %d bonds", len(c.Bonds)))
 		}
 		if c.Rate != nil {
-			terms.Rate = *c.Rate
-			words = append(words, "a rate of "+FormatPercent(terms.Rate))
+			tx.SetRate(r, *c.Rate)
+			words = append(words, "a rate of "+FormatPercent(*c.Rate))
 		}
 		if c.Lead != nil {
-			terms.LeadMS = uint64(c.Lead.Milliseconds())
+			tx.SetLead(r, uint64(c.Lead.Milliseconds()))
 			words = append(words, "a lead of "+c.Lead.String())
 		}
-		tx.SetCreditTerms(r, terms)
 		tx.Log(by, "set-credit", "", fmt.Sprintf("as %s: %s", r, strings.Join(words, ", ")))
 		return nil
 	})

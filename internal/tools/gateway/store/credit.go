@@ -39,9 +39,15 @@ func (tx *Tx) CreditTerms(r Role) (t CreditTerms) {
 	return t
 }
 
-// SetCreditTerms changes them.
-func (tx *Tx) SetCreditTerms(r Role, t CreditTerms) {
-	tx.run("REPLACE INTO credit_terms VALUES (?, ?, ?, ?)", string(r), t.Rate, t.LeadMS, t.Priced)
+// SetRate changes a role's.
+func (tx *Tx) SetRate(r Role, rate uint64) { tx.setTerm(r, "rate", rate) }
+
+// SetLead changes a role's.
+func (tx *Tx) SetLead(r Role, ms uint64) { tx.setTerm(r, "lead", ms) }
+
+func (tx *Tx) setTerm(r Role, column string, value uint64) {
+	tx.run("INSERT OR IGNORE INTO credit_terms VALUES (?, 0, 0, 0)", string(r))
+	tx.run("UPDATE credit_terms SET "+column+" = ? WHERE role = ?", value, string(r))
 }
 
 // A Line is the limit of what is lent to one member, or borrowed from it.
@@ -75,6 +81,9 @@ func (tx *Tx) SetLine(r Role, l Line) {
 	tx.run("REPLACE INTO credit_lines VALUES (?, ?, ?, ?)", string(r), l.Party, l.Limit, l.Note)
 }
 
+// RemoveLines removes all of a role's.
+func (tx *Tx) RemoveLines(r Role) { tx.run("DELETE FROM credit_lines WHERE role = ?", string(r)) }
+
 // A Bond is eligible as collateral. Its price and its haircut are in millionths of a percent.
 type Bond struct {
 	ISIN           string
@@ -88,8 +97,9 @@ func (tx *Tx) Bond(r Role, isin string) Bond {
 	return b
 }
 
-// SetBonds replaces a role's list.
-func (tx *Tx) SetBonds(r Role, bonds []Bond) {
+// SetBonds replaces a role's list, and notes when it was given.
+func (tx *Tx) SetBonds(r Role, bonds []Bond, given time.Time) {
+	tx.setTerm(r, "priced", uint64(given.UnixMilli()))
 	tx.run("DELETE FROM credit_bonds WHERE role = ?", string(r))
 	for _, b := range bonds {
 		tx.run("INSERT INTO credit_bonds VALUES (?, ?, ?, ?)", string(r), b.ISIN, b.Price, b.Haircut)

@@ -55,8 +55,12 @@ func (tx *Tx) catchUp(links []link) {
 	}
 	tx.begin()
 	for _, w := range displaced {
-		if w.kind != decision && !made[w.id] {
-			tx.redo(w)
+		switch {
+		case made[w.id]:
+		case w.kind == note:
+			tx.redoNote(w)
+		case w.kind == setting:
+			tx.redoSetting(w)
 		}
 	}
 }
@@ -72,9 +76,9 @@ func (tx *Tx) takeBack() (writes []*write) {
 	var encoded []byte
 	var unread error
 	tx.each("SELECT writes FROM unsealed ORDER BY number", nil, []any{&encoded}, func() {
-		c, err := parseContents(encoded)
+		own, err := parseUnsealed(encoded)
 		unread = errors.Join(unread, err)
-		writes = append(writes, c.writes...)
+		writes = append(writes, own...)
 	})
 	tx.err = errors.Join(tx.err, unread)
 	since := tx.lastingEntries()
@@ -96,9 +100,19 @@ func (tx *Tx) takeBack() (writes []*write) {
 	return writes
 }
 
-// redo makes a note or a setting again, under its id. Its lines go to the end of the log.
-func (tx *Tx) redo(old *write) {
-	w := &write{kind: old.kind, id: old.id}
+// redoSetting runs a setting's steps again, under its id. They may change other rows than they did before.
+func (tx *Tx) redoSetting(old *write) {
+	tx.writing = &write{kind: setting, id: old.id}
+	tx.writes = append(tx.writes, tx.writing)
+	for _, s := range old.steps {
+		tx.run(s.query, asArguments(s.args)...)
+	}
+	tx.writing = nil
+}
+
+// redoNote makes a note again, under its id, if its rows are as they were. Its lines go to the end of the log.
+func (tx *Tx) redoNote(old *write) {
+	w := &write{kind: note, id: old.id}
 	tx.writes = append(tx.writes, w)
 	tx.run("SAVEPOINT redo")
 	tx.writing = w
@@ -109,7 +123,7 @@ func (tx *Tx) redo(old *write) {
 		}
 		if r.table == "log" {
 			r.after[0] = cell{nullCell}
-		} else if w.kind == note && !slices.EqualFunc(tx.present(s, r), r.before, cell.equals) {
+		} else if !slices.EqualFunc(tx.present(s, r), r.before, cell.equals) {
 			tx.run("ROLLBACK TO redo")
 			w.rows = nil
 			break

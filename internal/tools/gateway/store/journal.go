@@ -80,7 +80,7 @@ func (tx *Tx) cut() {
 func (tx *Tx) keepDraft() {
 	if d := tx.draft; d != nil {
 		decides := slices.ContainsFunc(tx.writes, func(w *write) bool { return w.kind == decision })
-		tx.run("INSERT INTO unsealed VALUES (?, ?, ?, ?, ?)", d.change.Number, decides, tx.entriesBefore, wire.AppendChunks(nil, d.records), contents{writes: tx.writes}.encode())
+		tx.run("INSERT INTO unsealed VALUES (?, ?, ?, ?, ?)", d.change.Number, decides, tx.entriesBefore, wire.AppendChunks(nil, d.records), encodeUnsealed(tx.writes))
 	}
 }
 

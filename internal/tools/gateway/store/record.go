@@ -24,7 +24,7 @@ type writeKind byte
 const (
 	// A note can be worked out again. It is made again unless the other copy has changed one of its rows.
 	note writeKind = iota
-	// A setting is made again in any case.
+	// A setting is made again in any case, by its steps.
 	setting
 	// A decision is taken back, and its instructions go to the outbox.
 	decision
@@ -36,6 +36,8 @@ type write struct {
 	// id tells a backup that the folder of which it is a copy has already made the write again.
 	id   [8]byte
 	rows []rowChange
+	// steps are a setting's, until it is sealed. Other copies need only its rows.
+	steps []step
 }
 
 func (w *write) append(b []byte) []byte {

@@ -100,6 +100,9 @@ func (tx *Tx) Parties() (all map[string]string, listed []string) {
 	return all, listed
 }
 
+// RemoveCode lets a code stand for nobody.
+func (tx *Tx) RemoveCode(code string) { tx.run("DELETE FROM parties WHERE code = ?", code) }
+
 // SetParty lets just these codes stand for a member.
 func (tx *Tx) SetParty(member string, codes []string) {
 	tx.run("DELETE FROM parties WHERE member = ?", member)

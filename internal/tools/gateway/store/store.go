@@ -258,7 +258,8 @@ func Update[T any](ctx context.Context, s *Store, write func(*Tx) T) (T, error) 
 	return update(ctx, s, note, write)
 }
 
-// Set is [Update] for the firm's settings, which overwrite what another copy has done meanwhile.
+// Set is [Update] for the firm's settings, which overwrite what another copy has done meanwhile: the function's statements are
+// run again once the folder has caught up. So it may read the folder to refuse a setting, but never to decide what to write.
 func Set[T any](ctx context.Context, s *Store, write func(*Tx) T) (T, error) {
 	return update(ctx, s, setting, write)
 }

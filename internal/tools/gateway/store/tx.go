@@ -111,7 +111,12 @@ func (tx *Tx) end() error {
 	return err
 }
 
-func (tx *Tx) run(query string, args ...any) { tx.each(query, args, nil, func() {}) }
+func (tx *Tx) run(query string, args ...any) {
+	if w := tx.writing; w != nil && w.kind == setting {
+		w.steps = append(w.steps, tx.stepOf(query, args))
+	}
+	tx.each(query, args, nil, func() {})
+}
 
 func (tx *Tx) setPragma(name string, value uint64) {
 	if tx.err == nil {
