@@ -555,6 +555,7 @@ A further model, which had written none of them, read the last changes:
 | `TestGateways/StockClients` looks for all its tools first | Without grpcurl it was skipped halfway, and left an unmatched side that failed the next part. |
 | The test of rings within an ordinary market allows half a point of the rings, and a quarter of version 3's steps on the same book | Stricter. It allowed half a point of the whole book, and keeps its other limit on steps. [The knots were improved](../141-vast-knots-and-stuck-resellers.md#dealers) to pass it, from 0.69 points to 0.37. |
 | Seven slow tests of `netting/search`, and `TestARepairedDraftKeepsEveryPromise`, are long tests | They are otherwise unchanged. The race detector no longer runs them. |
+| `TestAFolderThatCatchesUpTakesAReplayForARepeat` sends one more repeat first, which may get `NOT_SEALED`, and then waits until the folder has caught up | A call waits only 2 s for that, and the manual allows `NOT_SEALED` meanwhile. Every repeat must still be answered, and none taken for new, the early one included. With catching up delayed by 4 s, its sixth part failed before, and now passes. |
 
 ## The reading of the changes since 8de6182f
 

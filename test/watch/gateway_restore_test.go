@@ -62,6 +62,15 @@ func (g gateway) repeat(day []step) {
 	for _, s := range day {
 		calls = append(calls, instruction(s.reference, s.kind, s.fields))
 	}
+	// One repeat meets the folder as it starts. A call waits only 2 s for that to catch up, and may then get NOT_SEALED.
+	if r := call[gw.InstructResponse](g, "%s", calls[0]).Results[0]; r.Outcome == "unknown" {
+		g.is(r, "unknown NOT_SEALED")
+	}
+	await(g.t, "the folder to catch up", func() bool { // Until then it cannot say that a reference is unused.
+		status, _, err := g.request("POST", service+"/Find", `{"target": {"reference": "unused"}}`)
+		check(g.t, err)
+		return status == http.StatusNotFound
+	})
 	for _, body := range append(calls, oneCall(calls...)) {
 		for _, r := range call[gw.InstructResponse](g, "%s", body).Results {
 			if r.Outcome == "unknown" {
