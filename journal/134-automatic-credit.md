@@ -48,6 +48,16 @@ and one, with the journal and a lead of 27 s, at a load of 280, in most of its c
 
 The limit is the readers' ration, and not the work. An authority spent about 0.5 s of a cycle on all the reads, but 600 reads of funding took 8 s when the host was calm, since its timers ran late.
 
+### On a quiet host
+
+With the gateway's journal, `bench/credit -cycle 20s` played five cycles of each book on 32 cores without IFMA, with the default lead of 10 s. `cash20` ran at 44848f6c and `dealercash` at d064d634, which have the same code.
+**All six runs met 99%,** and none missed a cycle. The credit was still rising in the fifth cycle, so its peak is lower than above.
+
+| book | seeds | first cycle, % of value | peak credit, % of a cycle's value | repos in a cycle | worst finality, ms |
+| --- | --- | --- | --- | --- | --- |
+| `cash20` | 187176, 667206, 440377 | 99.71, 99.54, 99.68 | 29.2, 27.7, 29.1 | 463, 439, 420 | 83, 75, 77 |
+| `dealercash` | 302952, 256128, 506653 | 99.92, 99.97, 99.96 | 27.4, 26.2, 28.4 | 1,270, 1,270, 1,353 | 97, 47, 51 |
+
 ## What failed
 
 - **A second look,** at a third of the lead, was to cover late trades. It doubled the crowd, which then lasted until the cut-off and held up the lender's feed: with a lead of 10 s, 14 to 152 repos opened where some 200 were needed.
