@@ -46,6 +46,32 @@ The proposer changes with every block, so that authority was the next proposer w
 - **C:** mends of 3 to 4 million rows took 2.3 to 3.9 s, a third of that in copying arrays to fresh pages, and the tally was seconds behind at the cut.
 - **D:** about 9.5 of a rush's ten million made the cut. The two slowest hosts were 2 to 4 s behind in their tallies, so finality waited for the slowest of the other five.
 
+## The full run
+
+This was e4891872, with seed 14404: six cycles of 30 million in five minutes each. The disk that can lose power is too small for it, so the three nodes were cut off and killed, 6 s before the last rush's cut-off. The other authority stuttered as in run A.
+They were started 38 s later. The authority had caught up after 23 s, and the replicas after 1.9 and 0.5 s. The two authorities that we looked at peaked at 7.9 and 8.3 GB of memory, and had 12 GB on disk.
+
+These times are from the nodes' logs, in ms after the cut-off, when half of the hosts had finished each step.
+
+| | first rush | second | third, with faults |
+| --- | --- | --- | --- |
+| the cut is ordered | 109 | 171 | 263 |
+| the book is tallied | 188 | 308 | 275 |
+| it is netted | 420 | 627 | 534 |
+| TitleNet has five signatures | 524 | 788 | 680 |
+| it has locked | 629 | 885 | 760 |
+| the council has ordered the receipt | 741 | 1,077 | 1,369 |
+| TitleNet has applied the certificate | 819 | 1,112 | 1,377 |
+| after finality: the council takes its next entry | 4,423 | 4,491 | 5,049 |
+
+## The next bottleneck
+
+1. **The slower hosts fall behind in a rush.** Mends of two million rows take 0.4 to 1.3 s, and the tally stops meanwhile. One host was 0.9 s behind at the first rush's cut, and another 6 s at the second's. Finality is the fifth quickest authority's, so with two faulty it is the slowest of the rest.
+2. **The repair at the cut takes 0.1 s in a plain cycle, and 0.2 to 0.3 s after a rush.** The limit for all of finality is about 235 ms ([109](109-where-the-time-goes.md)), of which 165 are distance.
+3. **With two authorities faulty, ordering the receipt took 0.6 s,** where it takes 0.1 to 0.2. We did not look into it; a round whose proposer is silent would explain it.
+4. **The conclusion holds the council for 3.4 to 3.7 s after a rush.** It took 1.1 to 1.5 s in runs A and B. The checkpoints that waited are saved at the same time, which may be why.
+5. **Intake has little to spare.** In a rush the node had 58% of its host's cores and the tunnels 12%.
+
 ## Fresh memory, and huge pages
 
 On these hosts a page of 4 KB cost 17 µs when it was first touched, 2 µs after the program had freed it and touched it again, and 0.17 µs as part of a huge page. Linux gave huge pages only on request, and Go does not ask.
