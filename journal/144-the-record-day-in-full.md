@@ -35,7 +35,7 @@ Each had three cycles of 30 million in 120 s: the new issue, and two rushes. The
 | acknowledgement p99 in those rushes, s | 7.0, 9.5 | not tallied | 4.0, 2.8 | not tallied |
 | the record | kept all seven promises | **unchecked** | kept all seven | **unchecked** |
 
-Runs B and D were stopped after their third cycle, so their times are from the authorities' logs. A driver hears of finality about 50 ms later.
+Runs B and D were stopped after their third cycle, so their times are from the authorities' logs. A driver hears of finality 50 to 200 ms later.
 
 **In run A the power was cut.** Six seconds before the last rush's cut-off, an authority and a replica of each ledger were cut off and lost power. Another authority was stopped for 180 ms in every 200, for 30 s.
 The proposer changes with every block, so that authority was the next proposer within a second. Started 38 s later, it had caught up after 36 s, and the replicas after 1.8 and 0.3 s.
@@ -51,7 +51,20 @@ The proposer changes with every block, so that authority was the next proposer w
 This was e4891872, with seed 14404: six cycles of 30 million in five minutes each. The disk that can lose power is too small for it, so the three nodes were cut off and killed, 6 s before the last rush's cut-off. The other authority stuttered as in run A.
 They were started 38 s later. The authority had caught up after 23 s, and the replicas after 1.9 and 0.5 s. The two authorities that we looked at peaked at 7.9 and 8.3 GB of memory, and had 12 GB on disk.
 
-These times are from the nodes' logs, in ms after the cut-off, when half of the hosts had finished each step.
+`korvane check --join --outside-faults` found all seven promises kept, over 180 million obligations, each cycle in one attempt. The history was not audited. **Only the return of the lost nodes met its target.**
+
+| cycle | legs, millions | finality, ms | target | settled in it | acknowledgement p50 and p99, ms | the same in its last 10 s | target for that p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| plain | 2.95 | 603 | 500 | 97.0% | 290, 759 | 309, 452 | |
+| plain | 2.98 | 688 | 500 | 97.0% | 289, 601 | 278, 380 | |
+| a new issue | 1.97 | 677 | 500 | 95.2% | 282, 446 | 281, 423 | |
+| first rush | 3.02 | 991 | 500 | 96.9% | 281, 389 | 401, 853 | 500 |
+| second rush | 3.02 | 1,273 | 500 | 96.8% | 280, 362 | 960, 2,782 | 500 |
+| third rush, with faults | 2.91 | 1,546 | 1,500 | 91.1% | 278, 382 | 2,121, 7,260 | 1,500 |
+
+The four cycles that followed had only what was carried or had missed the cut, and took 532 to 697 ms. In run A such cycles took 350 to 533, and in run C 407 to 498. We do not know whether the hosts or the code had slowed.
+
+The next times are from the nodes' logs, in ms after the cut-off, when half of the hosts had finished each step.
 
 | | first rush | second | third, with faults |
 | --- | --- | --- | --- |
@@ -85,3 +98,18 @@ The cure is not to touch fresh memory in a rush.
 A shard takes a checkpoint for every 8 MB of records, which in a rush is every second, and it waited for each save before it sealed the next. Saves were 13.5% of an authority's time in run A's rush.
 Now up to 96 MB of a state machine's checkpoints wait, from a tenth of a cycle before the cut-off (12 s at most) until 2 s after it. Which checkpoints are taken is unchanged, so peers still agree on them.
 In run C saves took none of the rush, and the looks in sealed volumes rose from 1.0% to 2.5%. The other costs are that memory and up to 14 s more of the log to run again after a crash. If a cycle is not final within 2 s, the saves compete with it, as they did in run B.
+
+## On one quiet host
+
+`bench/peak.sh` ran alternately on 8de6182f and 4e75f373, on 32 cores without IFMA. **It ran out of time before the third pair,** so these are no gain to quote. Every record passed.
+
+| | 8de6182f | 4e75f373 |
+| --- | --- | --- |
+| 40,000: median finality, ms | 43, 45 | 42, 41 |
+| a million with an auction: worst finality, ms | 517 | 660 |
+| 900,000 venues' rows a second, offered: thousands saved | 727, 742 | 824, 895 |
+| their acknowledgement p99, s | 10.0, 10.4 | 4.7, 1.9 |
+| their worst finality, s | 1.8, 1.2 | 4.9, 0.9 |
+| an authority's µs for each | 4.4, 4.0 | 3.9, 3.5 |
+
+The host lost the most time to its neighbours in the first run of 4e75f373, and in the second of 8de6182f.

@@ -593,3 +593,9 @@ The gateway's `sameLog` compared two folders table by table, while either could 
 It now reads each folder at one moment, and compares the same tables once both are at the same change, which they must reach. None of 480 runs then failed. It has yet to have a second reader.
 
 be96bc8b and 3c312f73 had a second reader too. The first compares the same tables, once both folders are at one change. The second allows `NOT_SEALED` only to one added repeat, and keeps every old demand.
+
+## An attack that raced the replay's watchdog
+
+`TestJunkIsNotKeptAndItsProposerIsReported` failed in CI at c92cd12d. Its 200 MB of junk need over 500 blocks, and took 100 s on the busy host, while a cycle settled every second.
+The replay saw none of that, and gave up after 90 s without progress, just as the last junk was proposed. The test now tells it each time that the count of junk blocks has doubled.
+The 90 s, the junk, and the limits on the log, the blobs, the export and memory are unchanged. It no longer demands, by accident, six blocks a second.

@@ -23,6 +23,8 @@ type step struct {
 	// timeout is how long the count may stand still, once quietUntil has passed.
 	timeout    time.Duration
 	quietUntil time.Time
+	// beside counts the progress of other work for which the step waits.
+	beside atomic.Int64
 }
 
 // run does the step's work and shows its progress on out, which may be nil. If the
@@ -47,12 +49,12 @@ func (s *step) watch(ctx context.Context, out io.Writer, giveUp context.CancelCa
 	defer progress.Show(out, s.name, func() (int64, int64) { return s.done.Load(), int64(s.total) })()
 	count, moved := int64(0), time.Now()
 	for idle.For(ctx, watchEvery) == nil {
-		if now := s.done.Load(); now != count || time.Now().Before(s.quietUntil) {
+		if now := s.done.Load() + s.beside.Load(); now != count || time.Now().Before(s.quietUntil) {
 			count = now
 			moved = time.Now()
 		}
 		if time.Since(moved) > s.timeout {
-			giveUp(fmt.Errorf("gave up at %d of %d, after %v without progress", count, s.total, s.timeout))
+			giveUp(fmt.Errorf("gave up at %d of %d, after %v without progress", s.done.Load(), s.total, s.timeout))
 		}
 	}
 }

@@ -112,11 +112,15 @@ type Stage struct {
 	venueShare float64
 	clock      clock
 	members    []*client.Handle
+	playing    *step
 
 	mu        sync.Mutex
 	heard     [len(protocol.Groups)][]hearing
 	committed [len(protocol.Groups)]uint64
 }
+
+// Reached says how far Options.During has come. A replay gives up if neither that count nor its own has changed for Options.Timeout.
+func (s *Stage) Reached(count int) { s.playing.beside.Store(int64(count)) }
 
 // At returns the time of day that is so many milliseconds after time 0.
 func (s *Stage) At(ms float64) time.Time { return s.clock.at(ms) }
@@ -466,6 +470,7 @@ func (r *replay) play(ctx context.Context) error {
 	}
 	answered := r.step("Playing", len(r.share)+len(r.events))
 	answered.quietUntil = r.clock.at(lastMs)
+	r.playing = answered
 	return answered.run(ctx, r.Progress, func(ctx context.Context) error {
 		all, ctx := errgroup.WithContext(ctx)
 		all.Go(func() error { return r.playFaults(ctx) })
