@@ -599,3 +599,4 @@ be96bc8b and 3c312f73 had a second reader too. The first compares the same table
 `TestJunkIsNotKeptAndItsProposerIsReported` failed in CI at c92cd12d. Its 200 MB of junk need over 500 blocks, and took 100 s on the busy host, while a cycle settled every second.
 The replay saw none of that, and gave up after 90 s without progress, just as the last junk was proposed. The test now tells it each time that the count of junk blocks has doubled.
 The 90 s, the junk, and the limits on the log, the blobs, the export and memory are unchanged. It no longer demands, by accident, six blocks a second.
+Its second reader had two objections, and both are met: only junk that was ordered counts, and it does not excuse a row that is unanswered.

@@ -74,8 +74,8 @@ func TestJunkIsNotKeptAndItsProposerIsReported(t *testing.T) {
 				var longestLog int64
 				if err := awaitCondition(ctx, "all the junk to be proposed", func() bool {
 					longestLog = max(longestLog, bytesAt(s.Local, victim, filepath.Join("log", "blocks")))
-					// The attack takes over 500 blocks, however slow the host is. It reports whenever its count of them has doubled.
-					s.Reached(strings.Count(logOf(filepath.Dir(s.Local.GenesisPath()), byzantine), "attack=litter "))
+					// The attack needs over 70 turns to propose, however slow the host is. It reports whenever the junk blocks that were ordered have doubled.
+					s.Reached(strings.Count(logOf(filepath.Dir(s.Local.GenesisPath()), byzantine), "attack=litter-ordered "))
 					return told(s.Local, byzantine, "littered")
 				}); err != nil {
 					return err

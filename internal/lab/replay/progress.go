@@ -23,7 +23,7 @@ type step struct {
 	// timeout is how long the count may stand still, once quietUntil has passed.
 	timeout    time.Duration
 	quietUntil time.Time
-	// beside counts the progress of other work for which the step waits.
+	// beside counts the progress of other work for which the step waits. It counts only once the step's own work is done.
 	beside atomic.Int64
 }
 
@@ -49,7 +49,11 @@ func (s *step) watch(ctx context.Context, out io.Writer, giveUp context.CancelCa
 	defer progress.Show(out, s.name, func() (int64, int64) { return s.done.Load(), int64(s.total) })()
 	count, moved := int64(0), time.Now()
 	for idle.For(ctx, watchEvery) == nil {
-		if now := s.done.Load() + s.beside.Load(); now != count || time.Now().Before(s.quietUntil) {
+		now := s.done.Load()
+		if now >= int64(s.total) {
+			now += s.beside.Load()
+		}
+		if now != count || time.Now().Before(s.quietUntil) {
 			count = now
 			moved = time.Now()
 		}

@@ -119,7 +119,7 @@ type Stage struct {
 	committed [len(protocol.Groups)]uint64
 }
 
-// Reached says how far Options.During has come. A replay gives up if neither that count nor its own has changed for Options.Timeout.
+// Reached says how far Options.During has come. Once every row is answered, the replay waits for as long as that count changes within each Options.Timeout.
 func (s *Stage) Reached(count int) { s.playing.beside.Store(int64(count)) }
 
 // At returns the time of day that is so many milliseconds after time 0.
