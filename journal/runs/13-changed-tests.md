@@ -600,3 +600,10 @@ be96bc8b and 3c312f73 had a second reader too. The first compares the same table
 The replay saw none of that, and gave up after 90 s without progress, just as the last junk was proposed. The test now tells it each time that the count of junk blocks has doubled.
 The 90 s, the junk, and the limits on the log, the blobs, the export and memory are unchanged. It no longer demands, by accident, six blocks a second.
 Its second reader had two objections, and both are met: only junk that was ordered counts, and it does not excuse a row that is unanswered.
+
+## The books of many days did not know forward sides
+
+Seven long tests of `test/faults` share those books, and failed in CI. The books let every side expire with its trade date. From version 4 a [forward side](../../spec/matching.md#forward-sides) waits until its trade's last day, so the nodes were right.
+The books now work out each side's last day by themselves, from the spec. An expired side's counterpart must still be refused. New demands: a waiting side reports exactly that expiry, it matches however old its trade date is,
+and a forward side may be forgotten only with its last day or its trade. `TestManyDaysWithEveryFeature` ends with one more cycle, in which every waiting or expired side gets its counterpart, and it fails unless a late match and a refusal both occurred.
+No seed or limit has changed, but a side that still waits draws a random number, so the same seed now tells another story. The change has yet to have a second reader.
