@@ -61,7 +61,9 @@ func AwaitRoom(t testing.TB) {
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
 	// Other packages are tested at the same time, by other processes, so the places are files.
-	places := make([]string, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+	// An eighth of a large host's places are left for builds, browsers and the tests' own processes.
+	count := max(1, runtime.GOMAXPROCS(0)/coresPerCluster)
+	places := make([]string, count-count/8)
 	for i := range places {
 		places[i] = filepath.Join(os.TempDir(), fmt.Sprint("korvane-room-", os.Getuid()), fmt.Sprint(i))
 		if err := disk.MkdirAll(places[i]); err != nil {
