@@ -607,3 +607,8 @@ Seven long tests of `test/faults` share those books, and failed in CI. The books
 The books now work out each side's last day by themselves, from the spec. An expired side's counterpart must still be refused. New demands: a waiting side reports exactly that expiry, it matches however old its trade date is,
 and a forward side may be forgotten only with its last day or its trade. `TestManyDaysWithEveryFeature` ends with one more cycle, in which every waiting or expired side gets its counterpart, and it fails unless a late match and a refusal both occurred.
 No seed or limit has changed, but a side that still waits draws a random number, so the same seed now tells another story. The change has yet to have a second reader.
+
+## A backlog that raced a limit
+
+Two tests of the console begin with a day's cycles overdue, to fill its list, and gave those three minutes. An empty cycle takes 50 ms on a free host, at 8de6182f and now, and took 300 to 900 ms on a crowded one, where both tests failed twice.
+They now first wait until the backlog is short, for as long as every 50 cycles take under three minutes, and 20 minutes at most. Every demand after that is unchanged.

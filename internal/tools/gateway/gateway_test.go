@@ -101,6 +101,8 @@ type fixture struct {
 
 	cluster     *localnet.Cluster
 	accountKeys func(string) (edsig.Signer, error)
+	// adjust, unless it is nil, changes a gateway before its tasks begin.
+	adjust func()
 }
 
 func (f *fixture) must(err error) {
@@ -145,6 +147,9 @@ func (f *fixture) serve(c *client.Client, s *store.Store) {
 	f.line.fakeCouncil = f.council
 	f.sealer.notary = &f.line
 	f.now = func() time.Time { return time.Date(2027, 1, 4, 12, 0, 0, int(f.ahead.Load()), time.UTC) }
+	if f.adjust != nil {
+		f.adjust()
+	}
 	ctx, cancel := context.WithCancel(f.Context())
 	urls, ended, g := make(chan string), make(chan error), f.Gateway
 	go func() { ended <- g.Serve(ctx, "127.0.0.1:0", nil, func(url string) { urls <- url }) }()

@@ -480,8 +480,11 @@ func TestATradeThatWasLetInAgainStaysSoAfterARecovery(t *testing.T) {
 			const trade = `"trade": {"tradeDate": "2027-01-04", "tradeId": "T", "buyer": "Ada", "seller": "Bob", "isin": "XS0000000009", "quantity": 1, "cash": "1.00"}`
 			f := start(t)
 			network := &vetoingNetwork{emptyNetwork: emptyNetwork{f.firm, f.key}}
-			f.network = network
-			f.firm = f.client.As("Ada", edsig.NewKey([32]byte{1}))
+			f.adjust = func() {
+				f.network = network
+				f.firm = f.client.As("Ada", edsig.NewKey([32]byte{1}))
+			}
+			f.whileStopped(func() {})
 			f.give("W1", trade, "signed")
 			f.give("END", `"cancel": {"reference": "W1"}`, "noted")
 			if byGateway {
