@@ -119,6 +119,6 @@ The host lost the most time to its neighbours in the first run of 4e75f373, and 
 - **At 8d8ad414,** beside much other work, at a load near 500. It was stopped after 32 minutes. Real faults: four planted bugs that no longer fitted the code, a panic of the checker on two simulated seeds,
   and [a wrong answer of the gateway](bugs/unsealed-word-loses-its-place.md). All are mended. Six other tests stalled or ran late.
 - **At c92cd12d,** with two other jobs on the host for part of it. Seven tests of old days had a model of sides that predated forward sides. Two tests raced a limit ([the changes](runs/13-changed-tests.md)).
-  Three tests of the console and the status fell behind their cycles of 500 ms, since an empty cycle took 0.9 s on the crowded host. Two of them now wait for their first backlog by its progress, and a host of 32 cores now runs seven clusters at once, not eight.
+  Three tests of the console and the status fell behind their cycles of 500 ms, since an empty cycle took 0.9 s on the crowded host. Their limits are unchanged. Two of them now run before the crowd, and a host of 32 cores now runs seven clusters at once, not eight.
   The race detector found a test of the gateway replacing a field that a new task read, and one planted bug had another first finding.
   The timed long suites took 29 minutes, so **CI is well over its 35**.

@@ -611,4 +611,6 @@ No seed or limit has changed, but a side that still waits draws a random number,
 ## A backlog that raced a limit
 
 Two tests of the console begin with a day's cycles overdue, to fill its list, and gave those three minutes. An empty cycle takes 50 ms on a free host, at 8de6182f and now, and took 300 to 900 ms on a crowded one, where both tests failed twice.
-They now first wait until the backlog is short, for as long as every 50 cycles take under three minutes, and 20 minutes at most. Every demand after that is unchanged.
+We first had them wait for as long as cycles kept settling. Their second reader found that looser, and no cure, so the tests are unchanged: `test/long` now runs them before the other clusters start.
+
+The same reader found the model of forward sides in 9d1e5740 stricter than before. It counts the refusal of an expired forward side's counterpart, but does not demand one.

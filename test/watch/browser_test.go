@@ -116,7 +116,6 @@ func TestTheConsoleOfARealNetwork(t *testing.T) {
 	chromium := need(t, "chromium")
 	c, ctx := create(t, localnet.Options{Relays: true, Nodes: droppingReserve(t)}), t.Context()
 	c.start(console.Shown)
-	c.catchUp()
 	c.mint(protocol.ReserveLedger, ada, protocol.CashName, 5000_00)
 	c.mint(protocol.TitleNet, bob, bond, 10)
 	c.says(0, "SETTLING")

@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -117,27 +116,6 @@ func (c *cluster) start(overdue int) {
 	check(c.t, c.Start(ctx, time.Now().Add(-time.Duration(int64(overdue)*c.Network().CycleMS)*time.Millisecond)))
 	c.sdk = client.New(c.Network())
 	c.t.Cleanup(c.sdk.Close)
-}
-
-// catchUp waits until the cycles that were overdue at the start have settled, and those that fell due meanwhile.
-// How long that takes depends on the host, so it goes on for as long as cycles keep settling.
-func (c *cluster) catchUp() {
-	const step, most = 50, 20 * time.Minute
-	member, began := c.as(ada), time.Now()
-	for settled := uint64(0); settled+step < c.Network().Due(time.Now()); {
-		if time.Since(began) > most {
-			c.t.Fatalf("after %v the network is still at cycle %d", most, settled)
-		}
-		next := settled + step
-		await(c.t, fmt.Sprint("cycle ", next, " to be final"), func() bool {
-			ctx, cancel := context.WithTimeout(c.t.Context(), hung)
-			defer cancel()
-			held, err := member.Positions(ctx, client.Query{})
-			check(c.t, err)
-			settled = held.Cycle
-			return settled >= next
-		})
-	}
 }
 
 func (c *cluster) each(do func(protocol.NodeID) error, ids ...protocol.NodeID) {

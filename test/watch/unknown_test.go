@@ -88,7 +88,6 @@ func TestTheConsoleSaysWhatItDoesNotKnow(t *testing.T) {
 		}
 	})
 	c.start(console.Shown + 2)
-	c.catchUp()
 	c.mint(protocol.TitleNet, bob, bond, 100)
 	const password = "correct horse battery"
 	g := gatedConsole(c, password)
