@@ -15,7 +15,7 @@ Nothing tied intake to settlement. Its window follows only the log's speed.
 
 ## Fix
 
-Each process that takes rows has a brake (apiserver/brake.go), whose rule is in [LIMITS.md](../../spec/message-costs.md#the-scheduler). It closes the fair queue's window, so members share what is left as always.
+Each process that takes rows has a brake (apiserver/brake.go), whose rule is in [LIMITS.md](../../internal/COSTS.md#the-scheduler). It closes the fair queue's window, so members share what is left as always.
 Nothing replicated changes. An outage makes only one cycle slow, and so never brakes intake. Light callers have a small rate of their own, and a shaped trade counts for each of its parts. Until it did, the brake failed on real processes.
 [The design](../88a-backlog.md) has the runs.
 

@@ -10,7 +10,7 @@ One schedule took 74 s to decide, and an [earlier one](log-lock-outlives-skipped
 
 It strains F1, by which five honest authorities that reach each other make progress whatever the others do, and promise 4, by which a quorum resolves a ledger's lock.
 Neither names a time, and the group does decide once the locked node's proposal reaches all the others in time. But the delay can be longer than a cycle of five minutes.
-[LIMITS.md](../../spec/message-costs.md#from-the-proposer-of-a-block) also says that a late block, or none, costs the round's timeout. Here one lost block costs a whole turn of the group, which is 141 s in the test.
+[LIMITS.md](../../internal/COSTS.md#from-the-proposer-of-a-block) also says that a late block, or none, costs the round's timeout. Here one lost block costs a whole turn of the group, which is 141 s in the test.
 
 ## Cause
 

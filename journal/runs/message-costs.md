@@ -1,6 +1,6 @@
 # What one message can cost
 
-These are the estimates from before [the one scheduler](../66-one-scheduler.md), with the tests of each limit. [LIMITS.md](../../spec/message-costs.md) has the limits of today.
+These are the estimates from before [the one scheduler](../66-one-scheduler.md), with the tests of each limit. [LIMITS.md](../../internal/COSTS.md) has the limits of today.
 
 This section gives the most processor time, memory and disk that each kind of message can cost an honest node. It has a row for every call of the API,
 every topic between nodes, and every kind of entry in a log. A message that is over a limit changes nothing, and a member is given a stable reason for it.

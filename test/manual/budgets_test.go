@@ -29,7 +29,6 @@ var ceilings = map[string]int{
 	"docs/operators/RUNBOOK.md":    3_700,
 	"docs/operators/WORKERS.md":    1_100,
 	"spec/api.md":                  6_000,
-	"spec/message-costs.md":        5_500,
 }
 
 // usualCeiling holds for any other page in docs/ or spec/.

@@ -26,7 +26,7 @@ func limits(root string) (string, error) {
 	}
 	return `# Limits and defaults
 
-[The commands](COMMANDS.md) give their own defaults, and [the specification](../../spec/message-costs.md) says what each message can cost a node.
+[The commands](COMMANDS.md) give their own defaults, and [another page](../../internal/COSTS.md) says what each message can cost a node.
 
 ## A network's rules
 

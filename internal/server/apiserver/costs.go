@@ -5,7 +5,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// This file has all that the scheduler knows of the kinds of call. The tables in spec/message-costs.md are generated from it: go run ./test/manual.
+// This file has all that the scheduler knows of the kinds of call. The tables in internal/COSTS.md are generated from it: go run ./test/manual.
 
 // A Class is work that takes turns on the processor with work of the same class. What may wait for one
 // thing while it has a core is in another class than what may not, so that it cannot hold that up.

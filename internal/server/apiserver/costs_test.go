@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
-var update = flag.Bool("update", false, "write the scheduler's tables into spec/message-costs.md")
+var update = flag.Bool("update", false, "write the scheduler's tables into internal/COSTS.md")
 
-const limitsPath = "../../../spec/message-costs.md"
+const limitsPath = "../../COSTS.md"
 
 func readLimits(t *testing.T) string {
 	text, err := os.ReadFile(limitsPath)
@@ -40,7 +40,7 @@ func tables() string {
 		fmt.Fprintf(&b, "| %s | %s |\n", class.work, most)
 	}
 	b.WriteString("\n| calls that share a room, and their rows | all callers | one caller | only for |\n| --- | --- | --- | --- |\n")
-	fmt.Fprintf(&b, "| `Submit`: its rows | %d to %d for each of up to %d cores | [an equal part](api.md#flow-control) | |\n", minWindow, maxWindow, windowCores)
+	fmt.Fprintf(&b, "| `Submit`: its rows | %d to %d for each of up to %d cores | [an equal part](../spec/api.md#flow-control) | |\n", minWindow, maxWindow, windowCores)
 	for _, room := range rooms[Obligations+1:] {
 		size := fmt.Sprint(room.size)
 		if room.ofLog {
@@ -60,13 +60,13 @@ func TestTheTablesAreDocumented(t *testing.T) {
 	got, after, marked := strings.Cut(rest, end)
 	switch {
 	case !marked:
-		t.Fatal("spec/message-costs.md has lost the marks around its tables")
+		t.Fatal("internal/COSTS.md has lost the marks around its tables")
 	case *update:
 		if err := os.WriteFile(limitsPath, []byte(before+begin+tables()+end+after), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	case got != tables():
-		t.Error("spec/message-costs.md is out of date: go run ./test/manual")
+		t.Error("internal/COSTS.md is out of date: go run ./test/manual")
 	}
 }
 
@@ -77,7 +77,7 @@ func TestEveryCallHasADocumentedLimit(t *testing.T) {
 			methods := file.Services().Get(i).Methods()
 			for j := range methods.Len() {
 				if name := methods.Get(j).Name(); !strings.Contains(limits, "`"+string(name)+"`") {
-					t.Errorf("spec/message-costs.md does not name %s", name)
+					t.Errorf("internal/COSTS.md does not name %s", name)
 				}
 			}
 		}

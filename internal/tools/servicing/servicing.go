@@ -1,7 +1,7 @@
 // Package servicing pays a bond's coupons and redeems it, for a paying agent and for the bond's holders.
 //
 // No node knows of either. A coupon is one transfer to each holder, and a redemption is one purchase from each. Their ids follow
-// from what they are for, so a run keeps nothing on its own disk, and any computer can finish it. spec/servicing.md has those ids.
+// from what they are for, so a run keeps nothing on its own disk, and any computer can finish it. README.md has those ids.
 package servicing
 
 import (
