@@ -31,9 +31,10 @@ func (s *Self) untilCalm() time.Duration {
 }
 
 // untilAfterRush is untilCalm for a checkpoint. Most are due in the last seconds before a cut-off, since that is when trades bunch up.
+// After the cut-off the cores are needed for some seconds more, by the rows that missed it and by the cycle's outcomes.
 func (s *Self) untilAfterRush() time.Duration {
 	cycle := time.Duration(s.Net().CycleMS) * time.Millisecond
-	return s.untilClearOfCutoff(max(min(cycle/3, time.Second), min(cycle/10, 12*time.Second)), min(cycle/8, 2*time.Second))
+	return s.untilClearOfCutoff(max(min(cycle/3, time.Second), min(cycle/10, 12*time.Second)), max(min(cycle/8, 2*time.Second), min(cycle/15, 8*time.Second)))
 }
 
 // untilClearOfCutoff says how long it is until the end of a stretch of time about a cut-off, or 0 outside it.
