@@ -38,12 +38,12 @@ const lastVersion = 3
 
 // openOffice starts a network at that version, in which Ada has cash and Bob has bonds.
 func openOffice(t *testing.T, program string) (*office, *localnet.Cluster) {
-	return openOfficeOn(t, program, localnet.Options{})
+	return openOfficeOn(t, program, lastVersion, localnet.Options{})
 }
 
-func openOfficeOn(t *testing.T, program string, nodes localnet.Options) (*office, *localnet.Cluster) {
+func openOfficeOn(t *testing.T, program string, version int, nodes localnet.Options) (*office, *localnet.Cluster) {
 	g := protocol.DefaultGenesis("office")
-	g.Version, g.CycleMS, g.CarryCycles = lastVersion, 2000, 1000
+	g.Version, g.CycleMS, g.CarryCycles = version, 2000, 1000
 	g.Members, g.Securities = []protocol.MemberInfo{{Name: "Ada"}, {Name: "Bob"}}, []string{bond}
 	g.Venues = []protocol.VenueInfo{{Name: "XAMS", Limit: 1000}, {Name: "XPAR", Limit: 1000}}
 	local := harness.Cluster(t, g, nodes)

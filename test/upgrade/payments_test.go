@@ -40,7 +40,7 @@ func (o *office) exits(code int, unprinted bool, line string) string {
 func TestNotesOfPaymentsAreHonouredUntilTheyHaveFinalResults(t *testing.T) {
 	t.Parallel()
 	old := buildRelease(t, "68e3ceba")
-	o, local := openOfficeOn(t, old, localnet.Options{Binary: old})
+	o, local := openOfficeOn(t, old, lastVersion, localnet.Options{Binary: old})
 	wantNotes := func(count int) {
 		t.Helper()
 		if notes, _ := filepath.Glob(filepath.Join(filepath.Dir(local.GenesisPath()), "unanswered", "*", "order.json")); len(notes) != count {

@@ -9,12 +9,13 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
 
 // The gateway is killed, so part of its folder is still in SQLite's write-ahead log.
 func TestFreezeGateway(t *testing.T) {
-	o, local := openOffice(t, harness.Korvane(t))
+	o, local := openOfficeOn(t, harness.Korvane(t), protocol.Version, localnet.Options{})
 	o.setUpGateway()
 	kill := o.startGateway()
 	o.instructEverything()

@@ -118,6 +118,7 @@ func (f *freezer) business(name string) []protocol.Obligation {
 		f.save(name+"-requested", 10, nil),
 		f.save(name+"-urgent", 10, nil),
 		f.terms(name+"-matched", 10),
+		f.save(name+"-free", 0, func(o *protocol.Obligation) { o.Kind = protocol.FreeDelivery }),
 	}
 	cancellation := ending[4].Cancellation()
 	f.sign(&cancellation)
@@ -137,6 +138,9 @@ func (f *freezer) business(name string) []protocol.Obligation {
 	today := f.Network.Day(f.open)
 	f.save(name+"-due", 10, func(o *protocol.Obligation) { o.SettlementDate = today.AddDays(3) })
 	f.save(name+"-waiting", 10, func(o *protocol.Obligation) { o.SettlementDate = today.AddDays(6) })
+	f.save(name+"-repo", 10, func(o *protocol.Obligation) {
+		o.CloseMS, o.CloseCash = uint64(today.AddDays(6).Midnight().UnixMilli()), 10
+	})
 	held := f.save(name+"-held", 10, func(o *protocol.Obligation) { o.MayHold, o.LastDay = true, today.AddDays(6) })
 	_, err = f.as(deliverer).Hold(f.ctx, held.Identity)
 	f.must(err)

@@ -58,8 +58,13 @@ func freeze(t *testing.T, name string, w *story.World) {
 
 // Every kind of row, refusal and amendment meets every other.
 func TestFreezeMixed(t *testing.T) {
-	for seed := range uint64(3) {
-		h := newMixedHistory(t, seed)
+	for seed := range uint64(6) {
+		h := newMixedHistory(t, seed, func(g *protocol.Genesis) {
+			if seed%2 == 1 {
+				g.BookTotal = 4
+			}
+		})
+		h.kinds, h.repos, h.defaults = seed > 0, seed > 1, seed > 3
 		h.deposit("ada", protocol.CashName, 20_000)
 		h.deposit("bob", "GILT", 2000)
 		for range 70 {
@@ -71,8 +76,8 @@ func TestFreezeMixed(t *testing.T) {
 	}
 }
 
-// market returns a world in which a venue may trade for everybody.
-func market(t *testing.T, members, securities int) *story.World {
+// venueMarket returns a world in which a venue may trade for everybody.
+func venueMarket(t *testing.T, members, securities int) *story.World {
 	w := story.New(t, cast.WithSize(members, securities), cast.WithVenues, func(g *protocol.Genesis) { g.CarryCycles = 1 })
 	for _, m := range w.Net.Members {
 		w.Give(w.NextMandate(m.Name, "XAMS", protocol.NoLimit, protocol.NoLimit))
@@ -112,7 +117,7 @@ func trade(t *testing.T, w *story.World, r *rand.Rand, trades int, shape uint8, 
 
 // Small books with little money, for the deep search, then under the other rules, and then a book that spends its budget.
 func TestFreezeDeep(t *testing.T) {
-	w, r := market(t, 12, 4), rand.New(rand.NewPCG(1, 1))
+	w, r := venueMarket(t, 12, 4), rand.New(rand.NewPCG(1, 1))
 	for _, change := range []protocol.Change{
 		protocol.SetCarry{Cycles: 0}, protocol.SetEffort{Effort: protocol.EffortQuick},
 		protocol.SetExclusion{Rule: protocol.ExcludeMember}, protocol.SetExclusion{Rule: protocol.ExcludeObligation},
@@ -123,7 +128,7 @@ func TestFreezeDeep(t *testing.T) {
 	}
 	freeze(t, "deep", w)
 
-	w = market(t, 4, 3)
+	w = venueMarket(t, 4, 3)
 	parties := hostilebook.Strangers(0, 1)
 	for _, l := range hostilebook.EightCents.Holdings(parties) {
 		w.Deposit(w.Net.MemberName(l.Account.Member()), w.Net.AssetName(l.Account.Asset()), uint64(l.Amount))
@@ -140,7 +145,7 @@ func TestFreezeDeep(t *testing.T) {
 
 // A book too large to go whole to the search, of which little is short.
 func TestFreezePeeled(t *testing.T) {
-	w, r := market(t, 30, 4), rand.New(rand.NewPCG(2, 2))
+	w, r := venueMarket(t, 30, 4), rand.New(rand.NewPCG(2, 2))
 	trade(t, w, r, netting.DefaultLimits().Small/protocol.MaxParts+100, protocol.MaxParts, func(owed uint64) uint64 {
 		if r.IntN(10) == 0 {
 			return owed / 2
@@ -154,9 +159,9 @@ func TestFreezePeeled(t *testing.T) {
 	freeze(t, "peeled", w)
 }
 
-// Such a book is drafted, staged and repaired.
+// Such a book is drafted, staged, mended and repaired.
 func TestFreezeDrafted(t *testing.T) {
-	w, r := market(t, 30, 4), rand.New(rand.NewPCG(3, 3))
+	w, r := venueMarket(t, 30, 4), rand.New(rand.NewPCG(3, 3))
 	mostly := func(owed uint64) uint64 {
 		if r.IntN(10) == 0 {
 			return owed / 2
@@ -170,29 +175,60 @@ func TestFreezeDrafted(t *testing.T) {
 	}
 	w.CheckBalances()
 	w.Run()
+	w.VoteForMend()
+	trade(t, w, r, 20, 0, func(uint64) uint64 { return 0 })
 	w.Settle()
 	w.Settle()
 	freeze(t, "drafted", w)
 }
 
-// After an outage cycles are late, and a venue's trades queue for their mandate. Some are still queued at the end.
+// After an outage cycles are late, and a venue's trades draw on their mandate's allowance until it is spent.
 func TestFreezeOutage(t *testing.T) {
-	w := withVenue(t)
+	w := withBacklog(t, 4, 2)
 	w.Trade("dee", "bob", "GILT", 1, 10)
-	w.Block(protocol.Council, w.ClockVote(protocol.Cut, w.Council.Closed()+9))
-	w.Run()
+	w.Settle()
 	var last protocol.Obligation
 	for range 12 {
-		last = w.NewVenueTrade("XAMS", "ada", "bob", "GILT", 1, 40)
-		w.SubmitBundle(last)
+		last = w.VenueTrade(cast.Venues[0], "ada", "bob", "GILT", 1, 1)
 	}
-	w.Settle()
-	w.Settle()
-	story.Want(t, "that the last is queued", w.Status(last).Queued(), true)
+	settleCycles(w, 6)
+	story.Want(t, "the last trade's reason", w.Status(last).Reason, protocol.OverMandate)
 	freeze(t, "outage", w)
 }
 
-// Dated trades are open at the switch from version 1, then take turns, and go on doing so under version 3.
+// A firm's client trades, and has its margin drawn and released in parts.
+func TestFreezeAccounts(t *testing.T) {
+	w := story.New(t)
+	client := openAccounts(w, 2)[1]
+	w.Deposit(client, protocol.CashName, 1000)
+	w.Deposit("bob", "GILT", 100)
+	w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Trade(client, "bob", "GILT", 1, 10)
+	margin := w.Reserve(client, "eve", protocol.CashName, 60)
+	w.Run()
+	margin.Amount = 20
+	for _, action := range []protocol.Action{protocol.DrawPart, protocol.ReleasePart} {
+		w.End(action, margin)
+		w.Settle()
+	}
+	w.Holds("eve", protocol.CashName, 20, 0)
+	freeze(t, "accounts", w)
+}
+
+// A default ends one repo's close, and another's still waits at the end.
+func TestFreezeDefault(t *testing.T) {
+	w := newRepoWorld(t)
+	ended, waiting := w.repo("GILT", w.closeOn(9)), w.loan("ada", "cyd", w.closeOn(30))
+	w.Deposit("ada", protocol.CashName, 1000)
+	w.Settle()
+	w.enact(protocol.Suspend{Member: "bob"}, protocol.DeclareDefault{Member: "bob"})
+	w.Settle()
+	w.wantLegs(ended, "settled", "rejected DEFAULTED")
+	w.wantLegs(waiting, "settled", "waiting")
+	freeze(t, "default", w.World)
+}
+
+// Dated trades are open at the switch from version 1, then take turns, and go on doing so under each later version.
 func TestFreezeSwitched(t *testing.T) {
 	h := crowdedHistory{Rand: rand.New(rand.NewPCG(4, 4))}
 	h.World = story.New(t, cast.WithVenues, func(g *protocol.Genesis) {
@@ -214,42 +250,15 @@ func TestFreezeSwitched(t *testing.T) {
 		h.act()
 		deferred = max(deferred, h.Council.Overview().Deferred)
 	}
-	h.Enact(protocol.SetVersion{Version: 3})
-	for range 40 {
-		h.act()
+	for version := 3; version <= protocol.Version; version++ {
+		h.Enact(protocol.SetVersion{Version: version})
+		for range 40 {
+			h.act()
+		}
 	}
 	h.Settle()
 	story.Want(t, "that some took turns", deferred > 0, true)
 	freeze(t, "switched", h.World)
-}
-
-// A venue floods a mandate through measured outages, while trades are held and cancelled and the mandate changes.
-func TestFreezeQueues(t *testing.T) {
-	for seed := range uint64(3) {
-		f := flood{random: rand.New(rand.NewPCG(seed, 7)), World: story.New(t, cast.WithVenues, func(g *protocol.Genesis) {
-			g.Shards = 2
-			g.CycleMS = 2 * 3_600_000
-		})}
-		f.Deposit("ada", "CASH", 10_000)
-		f.Deposit("bob", "GILT", 1000)
-		f.Give(f.NextMandate("ada", "XAMS", floodLimit, 0), f.NextMandate("bob", "XAMS", protocol.NoLimit, protocol.NoLimit))
-		f.send()
-		queued := false
-		for step := range 60 {
-			if step%20 == 0 {
-				f.Away(f.Council.Closed() + 3)
-				f.send()
-			}
-			f.step()
-			if owed, _ := f.Council.Owed(); len(owed) > 0 {
-				f.MakeUp()
-			}
-			queued = queued || slices.ContainsFunc(f.trades, func(o protocol.Obligation) bool { return f.Status(o).Queued() })
-		}
-		f.Run()
-		story.Want(t, "that some were queued", queued, true)
-		freeze(t, fmt.Sprint("queues-", seed), f.World)
-	}
 }
 
 // A day's last cycle waits for funding after an outage, and sweeps the trades that have no turn in it.
