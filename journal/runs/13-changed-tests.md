@@ -614,3 +614,5 @@ Two tests of the console begin with a day's cycles overdue, to fill its list, an
 We first had them wait for as long as cycles kept settling. Their second reader found that looser, and no cure, so the tests are unchanged: `test/long` now runs them before the other clusters start.
 
 The same reader found the model of forward sides in 9d1e5740 stricter than before. It counts the refusal of an expired forward side's counterpart, but does not demand one.
+
+`TestWritingIsNotPutOffUntilTheCutoffOfACycleThatWasCutEarly` bounds the wait of a checkpoint by the design's own most, which rose from 14 to 20 s. A new test beside it pins both ends of that stretch.
