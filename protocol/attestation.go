@@ -17,57 +17,68 @@ const (
 	Answers Kind = iota + 1
 	// Instruction lists Steps for a ledger. Stream is the ledger.
 	Instruction
-	// Receipt is a ledger's reply to the instruction with the same number. Stream is the ledger.
+	// Receipt is a ledger's reply to the instruction with the same number. Stream is the ledger, which signs the claim.
 	Receipt
-	// BatchStored says that the signer has checked and synced a batch. Stream is the shard, Root its hash,
-	// and Number the cycle in which it was made, soon after which the claim lapses.
+	// BatchStored says that the signer has checked and synced a batch. Stream is the shard, Root the SHA-256 of the batch, and Number the cycle
+	// that was open when it was made. A shard ignores the claim once the later cycles that are cut add up to a minute or more.
 	BatchStored
-	// EntryStored says that the signer has synced an entry too long for the log. Stream is the group, Root its hash.
+	// EntryStored says that the signer has synced an entry too long for the log. Stream is the group, which signs the claim. Number and Count are
+	// the entry's number and stream, and Root is the SHA-256 of its manifest.
 	EntryStored
-	// Cut says that, by the signer's clock, cycle Number is due to have closed.
+	// Cut says that, by the signer's clock, cycle Number is due to have closed. Root has 16 zero bytes, the vote round, and how often the schedule
+	// has been changed or repaired. Each of those numbers has 8 bytes, big-endian.
 	Cut
 	// Deadline says that the signer has waited long enough for the receipts of proposal Root.
 	Deadline
-	// BalanceCheckDue says that, by the signer's clock, cycle Number is about to close.
+	// BalanceCheckDue says that, by the signer's clock, cycle Number is about to close. Root is as for a Cut.
 	BalanceCheckDue
-	// Moved marks an entry of the council's log that holds an operator's Ballot. No node signs it.
+	// Moved marks an entry of the council's log that holds an operator's Ballot, whose leaf is Root. No node signs it.
 	Moved
 	// Enacted says that the amendment with the leaf Root made configuration version Number.
 	Enacted
 	// NewRoster lists the one Transition with which epoch Number begins.
 	NewRoster
-	// SignedHead says that Root is the hash of the first Number audit records of a state machine's history. Stream is the group.
+	// SignedHead says that Root is the hash of the first Number audit records of a state machine's history. Stream is the group, which signs the
+	// claim. The kind also serves closing states, counterfoils, and the heads that groups keep for each other. In such a head Number is a height,
+	// and Root is the SHA-256 of "korvane/1/kept-head" and a Mark.
 	SignedHead
 	// Renewal says that vote round Number is to begin, so that earlier votes for a Cut, a BalanceCheckDue or a RetentionCutoff expire.
 	Renewal
-	// RetentionCutoff says that every obligation with a trade date before Number has its outcome, and may be forgotten.
+	// RetentionCutoff says that every obligation with a trade date before Number has its outcome or a distant last day, and may be forgotten. Root
+	// is as for a Cut.
 	RetentionCutoff
-	// ClockReadings says when the replica Stream applied some of its ledger's blocks. Only that replica signs it.
+	// ClockReadings says when the replica Stream, by its number among all 15 nodes, applied its ledger's blocks from Number on. Root is the leaf
+	// of the readings. Only that replica signs it.
 	ClockReadings
 	// Mandates marks an entry of the council's log that holds members' mandates. No node signs it.
 	Mandates
-	// ClosingBalances lists the one Closing of a ledger's version Number. Stream is the ledger.
+	// ClosingBalances lists the one Closing of a ledger's version Number. Stream is the ledger, which signs the claim.
 	ClosingBalances
-	// Draft says that, by the signer's clock, the step of a cycle's drafts with this [DraftNumber] has come.
+	// Draft says that, by the signer's clock, a step of a cycle's drafts has come. Number is 16 times the open cycle, plus the step. An even step
+	// calls for a draft, and an odd step says that it is fitted. Root is as for a Cut.
 	Draft
 
-	// Recovering marks an entry of a ledger's log that holds a Decree, a Replay or the offer of a Handover. No node signs that.
-	// With a ledger as Stream, it is a [Handover.Countersignature].
+	// Recovering with Stream 0 marks an entry of a ledger's log, whose leaf is Root, and no node signs it. Number is then 0 for a Replay, 1 for a
+	// Decree, 2 for the offer of a Handover, and 3 for a Notice. With a ledger as Stream, the claim is that ledger's countersignature of the
+	// council's handover to epoch Number, and has the Root of the handover's claim.
 	Recovering
 
-	// Away says that, by the signer's measure, the service was away for some of cycle Number.
+	// Away says that, by the signer's measure, the service was away for some of cycle Number. Root is as for a Cut.
 	Away
 	// MadeUp says that, by the signer's measure, members have had the time to fund for which proposal Root of cycle Number was aborted.
 	MadeUp
-	// Queued says how many of the venues' trades cycle Number left waiting for room under their mandates. Root has the counts.
+	// Queued says how many of the venues' trades cycle Number left waiting for room under their mandates. Root has that count, a bit for each
+	// venue that has queued its whole portion, and 16 zero bytes. The first venue has the lowest bit, and each number has 8 bytes, big-endian.
 	Queued
-	// Served says that, by the signer's measure, the service has been there for some time since cycle Number opened. Root has that time.
+	// Served says that, by the signer's measure, the service has been there for some time since cycle Number opened. Root has that time in
+	// milliseconds, as 8 bytes, big-endian, and then 24 zero bytes.
 	Served
 	// LeftOpen says how many dated obligations cycle Number left open. Root is the SHA-256 of the entry's one item, which has the counts.
 	LeftOpen
 	// GatewaySeals marks an entry of the council's log that holds gateways' seals. No node signs it.
 	GatewaySeals
-	// Mend says that the signer has fitted the open cycle's drafts so far, and calls for the mend with this [MendNumber].
+	// Mend says that the signer has fitted the open cycle's drafts so far, and calls for a mend. Number is 64 times the open cycle, plus its
+	// drafts and mends so far. Root is as for a Cut.
 	Mend
 	kindLimit
 )

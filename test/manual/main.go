@@ -28,6 +28,8 @@ var pages = []page{
 	{path: "docs/reference/METRICS.md", source: "deploy/alerts.yml and the metrics' definitions", text: metrics},
 	{path: "docs/reference/REASONS.md", source: "protocol/reason.go", text: reasons},
 	{path: "docs/reference/TESTS.md", source: guardsFile, text: guards},
+	{path: "spec/calls.md", source: "the comments in api/korvane/v1", text: calls},
+	{path: "spec/claim-kinds.md", source: "protocol/attestation.go", text: claimKinds},
 	{path: "spec/versions.md", source: "protocol/branches.go", text: versions},
 }
 

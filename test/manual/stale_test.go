@@ -48,6 +48,7 @@ func TestFaultySourcesAreRefused(t *testing.T) {
 		{knownIssues, "journal/bugs/a.md", "# a\n\n" + fields, "all four fields"},
 		{knownIssues, "journal/bugs/a.md", "# a\n\n- **Severity:** delay\n" + fields + "  And then retry.\n", "each on one line"},
 		{knownIssues, "journal/bugs/a.md", "# a\n\n- **Severity:** grave\n" + fields, `"grave"`},
+		{calls, "api/korvane/v1/a.proto", "// Served by all.\nservice A {\n  // Reads.\n  rpc Read(", "Read must say"},
 		{guards, guardsFile, "", "no test for the promise B1"},
 		{guards, guardsFile, "B1 B2\n\tsome TestThere\n", "B2, which is no promise"},
 		{guards, guardsFile, "B1\n\tsome TestThere TestThe\n", "TestThe, which some lacks"},

@@ -1981,9 +1981,13 @@ type Shortfall struct {
 	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// The other party is told the asset only if it is what the member owed under this obligation.
 	Asset string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
-	// Only the member itself is told the amount.
+	// Only the member itself is told the amount. It is what the account needed to settle this obligation beside those that were kept. Under the
+	// member rule it is what the account was short by when its member was excluded, and that account may be in any asset of either party. It goes
+	// by the balances to which the attempt was fitted, so a later withdrawal can make it too low.
 	Lacked uint64 `protobuf:"varint,3,opt,name=lacked,proto3" json:"lacked,omitempty"`
-	// The member is not at fault: it was short only because others did not pay or deliver to it in that cycle.
+	// The member is not at fault: it would have had enough if the others had paid and delivered all that the cycle tried. Otherwise it is a root
+	// cause. What a member loses through its own root cause counts as its own, and so does a withdrawal before the lock. Each cycle is judged by
+	// itself, so a member must fund the gap once the trade that it relied on has been rejected or cancelled.
 	KnockOn       bool `protobuf:"varint,4,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2290,8 +2294,10 @@ type Netting struct {
 	Steps  uint64 `protobuf:"varint,1,opt,name=steps,proto3" json:"steps,omitempty"`
 	Budget uint64 `protobuf:"varint,2,opt,name=budget,proto3" json:"budget,omitempty"`
 	// Whether some members' obligations spent their whole share of the budget.
+	// It is also set if an account spent its steps while an older obligation could still have taken the place of a newer one.
 	Bound bool `protobuf:"varint,3,opt,name=bound,proto3" json:"bound,omitempty"`
 	// How many of those members' obligations were excluded though they would have fitted.
+	// Such an obligation is carried with no shortfall, or rejected as NETTING_BUDGET.
 	LeftOut uint64 `protobuf:"varint,4,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// Absent once the network is on protocol version 4, since it could tell what other members' trades are worth. Operators see the amounts.
 	// Before that, the cash that the cycle settled, in ten-thousandths of the cash of all the obligations that it tried, rounded down.
@@ -2394,6 +2400,9 @@ type Attempt struct {
 	// Unspecified while undecided.
 	Verdict Verdict `protobuf:"varint,5,opt,name=verdict,proto3,enum=korvane.v1.Verdict" json:"verdict,omitempty"`
 	// Why it was aborted: "shortfall", "deposit", "deadline", "late", "outage" or "mandate".
+	// The cause is shortfall if a ledger refused the lock, and deadline if a receipt was late. It is deposit if both ledgers locked, but the
+	// proposal left something out, and an account that it took to have less than its gross outflow had been funded meanwhile. Only shortfall and
+	// deposit count towards the three attempts. spec/outages.md and spec/mandates.md have the other causes.
 	Cause string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Proves the verdict. It is absent while this node lacks five signatures.
 	Certificate   *Proof `protobuf:"bytes,7,opt,name=certificate,proto3" json:"certificate,omitempty"`
@@ -2912,6 +2921,7 @@ type ListReservationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	// Unless it is empty, only the reservations that this member made are listed.
+	// The call is then MALFORMED if after_member names another member.
 	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The member and the id of the last reservation of the page before. Both are empty for the first page.
 	AfterMember   string `protobuf:"bytes,3,opt,name=after_member,json=afterMember,proto3" json:"after_member,omitempty"`
@@ -3564,11 +3574,18 @@ func (x *OrderStatus) GetTimeLost() bool {
 type GetPositionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	// Only these assets. Without any, all that the caller holds.
+	// Only these assets, up to 4,160. Without any, all that the caller holds.
 	Assets []string `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
-	// Answer from no earlier than this version, and this cycle.
+	// Answer from no earlier than this version, and this cycle. So as never to go backwards, send the highest version that you have had from this
+	// ledger, counting the results of your ledger transactions, and the highest cycle that you have had from either ledger. Check both in the
+	// answer. To see both ledgers as of one cycle, read both, and then ask the one that is ahead for the other's cycle. A reservation's result has
+	// no version. To see it, ask three replicas that are signing for applied in GetInfo, and send the highest. A Byzantine replica could name a
+	// version that never comes, so go on asking until two have reached the one that you take. Such a read also shows another client's ledger
+	// transaction, once three replicas have reported its version as applied.
 	MinVersion uint64 `protobuf:"varint,3,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
 	MinCycle   uint64 `protobuf:"varint,4,opt,name=min_cycle,json=minCycle,proto3" json:"min_cycle,omitempty"`
+	// A version or a cycle below the call's own minimum is NOT_KEPT.
+	//
 	// Types that are valid to be assigned to AsOf:
 	//
 	//	*GetPositionsRequest_Version
@@ -3688,6 +3705,7 @@ type GetPositionsResponse struct {
 	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	// Set for a request as of a cycle, if the ledger has settled a later one. This version is then the
 	// last of that cycle for good. Otherwise it is only the replica's latest.
+	// Rely on it only if both replicas set it. Pass over an answer without it if you have had a higher version.
 	CycleEnded    bool `protobuf:"varint,4,opt,name=cycle_ended,json=cycleEnded,proto3" json:"cycle_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

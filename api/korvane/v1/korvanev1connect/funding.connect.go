@@ -42,7 +42,11 @@ var (
 
 // FundingServiceClient is a client for the korvane.v1.FundingService service.
 type FundingServiceClient interface {
-	// Sums the caller's unsettled obligations at one point. Believe it from three.
+	// Sums the caller's unsettled obligations at one point, with up to 65,536 flows to a page. Believe each page from three. To learn what to
+	// fund, read both ledgers' positions as of one cycle, with a min_version that shows every reservation. For each shard take GetLastBatch, or
+	// your latest acknowledgement's batch if that is higher. Send that cycle and those batches as the point, and compare each flow's needed with
+	// available + locked - reserved. An authority counts on no new dated trade or venue's trade if it has waited 2 s for its netting, or for a
+	// shard that none of its processes serves.
 	GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error)
 }
 
@@ -54,7 +58,11 @@ func NewFundingServiceClient(client *connect.Client) FundingServiceClient {
 
 // FundingServiceHandler is an implementation of the korvane.v1.FundingService service.
 type FundingServiceHandler interface {
-	// Sums the caller's unsettled obligations at one point. Believe it from three.
+	// Sums the caller's unsettled obligations at one point, with up to 65,536 flows to a page. Believe each page from three. To learn what to
+	// fund, read both ledgers' positions as of one cycle, with a min_version that shows every reservation. For each shard take GetLastBatch, or
+	// your latest acknowledgement's batch if that is higher. Send that cycle and those batches as the point, and compare each flow's needed with
+	// available + locked - reserved. An authority counts on no new dated trade or venue's trade if it has waited 2 s for its netting, or for a
+	// shard that none of its processes serves.
 	GetFunding(context.Context, *v1.GetFundingRequest) (*v1.GetFundingResponse, error)
 }
 

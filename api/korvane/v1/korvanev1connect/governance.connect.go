@@ -65,10 +65,13 @@ var (
 // GovernanceServiceClient is a client for the korvane.v1.GovernanceService service.
 type GovernanceServiceClient interface {
 	// Proposes or approves a motion, and answers once the log has counted the approval. Operators only.
+	// Believe the answer from five.
 	CastBallot(context.Context, *v1.CastBallotRequest) (*v1.CastBallotResponse, error)
 	// Lists the motions that are open or have lately ended. Operators only.
+	// Believe the list from five.
 	GetMotions(context.Context, *v1.GetMotionsRequest) (*v1.GetMotionsResponse, error)
 	// Lists amendments with their seals. It needs no auth token, for they are as public as the genesis.
+	// Believe each amendment that is valid. Believe that there are no more only from five.
 	GetAmendments(context.Context, *v1.GetAmendmentsRequest) (*v1.GetAmendmentsResponse, error)
 }
 
@@ -81,10 +84,13 @@ func NewGovernanceServiceClient(client *connect.Client) GovernanceServiceClient 
 // GovernanceServiceHandler is an implementation of the korvane.v1.GovernanceService service.
 type GovernanceServiceHandler interface {
 	// Proposes or approves a motion, and answers once the log has counted the approval. Operators only.
+	// Believe the answer from five.
 	CastBallot(context.Context, *v1.CastBallotRequest) (*v1.CastBallotResponse, error)
 	// Lists the motions that are open or have lately ended. Operators only.
+	// Believe the list from five.
 	GetMotions(context.Context, *v1.GetMotionsRequest) (*v1.GetMotionsResponse, error)
 	// Lists amendments with their seals. It needs no auth token, for they are as public as the genesis.
+	// Believe each amendment that is valid. Believe that there are no more only from five.
 	GetAmendments(context.Context, *v1.GetAmendmentsRequest) (*v1.GetAmendmentsResponse, error)
 }
 

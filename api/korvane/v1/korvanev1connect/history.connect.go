@@ -62,6 +62,8 @@ var (
 // HistoryServiceClient is a client for the korvane.v1.HistoryService service.
 type HistoryServiceClient interface {
 	// Has the node sign the hash of an audit log's first records (frames). A quorum of such shares is its signed head.
+	// Asked for the length of a shard's audit log or a ledger's, a node first applies all that its log holds, and refuses with NOT_READY if that
+	// takes over 5 s.
 	SignTape(context.Context, *v1.SignTapeRequest) (*v1.SignTapeResponse, error)
 	// Streams an audit log's first records (frames), as they go in its file.
 	ReadTape(context.Context, *v1.ReadTapeRequest) (HistoryServiceReadTapeClientStream, error)
@@ -96,6 +98,8 @@ func (s HistoryServiceReadTapeClientStream) Close() error {
 // HistoryServiceHandler is an implementation of the korvane.v1.HistoryService service.
 type HistoryServiceHandler interface {
 	// Has the node sign the hash of an audit log's first records (frames). A quorum of such shares is its signed head.
+	// Asked for the length of a shard's audit log or a ledger's, a node first applies all that its log holds, and refuses with NOT_READY if that
+	// takes over 5 s.
 	SignTape(context.Context, *v1.SignTapeRequest) (*v1.SignTapeResponse, error)
 	// Streams an audit log's first records (frames), as they go in its file.
 	ReadTape(context.Context, *v1.ReadTapeRequest, HistoryServiceReadTapeServerStream) error
@@ -206,6 +210,8 @@ var (
 // ProofServiceClient is a client for the korvane.v1.ProofService service.
 type ProofServiceClient interface {
 	// Proves how an obligation ended, to one of its parties.
+	// A member may have four calls for proofs under way at once. Believe a proof that is valid. Believe that an obligation has not ended only from
+	// five.
 	GetOutcomeProof(context.Context, *v1.GetOutcomeProofRequest) (*v1.GetOutcomeProofResponse, error)
 	// Gives only the part of that proof which the obligation's shard has. A worker takes this call too.
 	GetRowProof(context.Context, *v1.GetRowProofRequest) (*v1.GetRowProofResponse, error)
@@ -222,6 +228,8 @@ func NewProofServiceClient(client *connect.Client) ProofServiceClient {
 // ProofServiceHandler is an implementation of the korvane.v1.ProofService service.
 type ProofServiceHandler interface {
 	// Proves how an obligation ended, to one of its parties.
+	// A member may have four calls for proofs under way at once. Believe a proof that is valid. Believe that an obligation has not ended only from
+	// five.
 	GetOutcomeProof(context.Context, *v1.GetOutcomeProofRequest) (*v1.GetOutcomeProofResponse, error)
 	// Gives only the part of that proof which the obligation's shard has. A worker takes this call too.
 	GetRowProof(context.Context, *v1.GetRowProofRequest) (*v1.GetRowProofResponse, error)

@@ -115,16 +115,26 @@ var (
 // ClearingServiceClient is a client for the korvane.v1.ClearingService service.
 type ClearingServiceClient interface {
 	// Saves up to 4,096 obligations, cancellations or one-sided rows. Any member may submit any that is signed.
+	// Believe one authority if its proof holds and the answer is an acknowledgement, CONFLICT, FORGOTTEN, UNMATCHED, CANCELLATION_REQUESTED,
+	// SIDE_CHANGED, SIDE_WITHDRAWN, SIDE_EXPIRED, ALREADY_MATCHED, ALREADY_SAVED, NOT_HOLDABLE or STALE_VERSION. Believe any other refusal only
+	// from three, even if it has a proof. A proved acknowledgement overrules every refusal.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Says what became of up to 4,096 obligations to which the caller is party, or which it sent as a venue.
+	// Believe each status from three, and STATE_UNKNOWN from five. A status is that of an identity, so set with_terms and compare the saved terms
+	// with your own. The call waits for the outcomes of any commit that the authority has signed.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Describes a cycle, with its attempts and their certificates.
+	// Believe the description from three, and each certificate by its proof. An authority may give a verdict before it has the certificate: ask
+	// another, or ask again. Cycle 0 is MALFORMED.
 	GetCycle(context.Context, *v1.GetCycleRequest) (*v1.GetCycleResponse, error)
 	// Makes, draws or releases up to 1,024 reservations, and answers once the ledger has.
+	// Send the identical list to four authorities at once, so that the log orders it once, and to the others if those are slow. Believe each
+	// result from three.
 	Reserve(context.Context, *v1.ReserveRequest) (*v1.ReserveResponse, error)
 	// Describes a reservation to its member or its beneficiary.
+	// Believe the description from three, STATE_UNKNOWN from five, and the certificate by its proof.
 	GetReservation(context.Context, *v1.GetReservationRequest) (*v1.GetReservationResponse, error)
-	// Lists a page of the open reservations that the caller has made or that are in its favour. Believe it from three.
+	// Lists up to 1,024 of the open reservations that the caller has made or that are in its favour. Believe each page from three.
 	ListReservations(context.Context, *v1.ListReservationsRequest) (*v1.ListReservationsResponse, error)
 }
 
@@ -137,16 +147,26 @@ func NewClearingServiceClient(client *connect.Client) ClearingServiceClient {
 // ClearingServiceHandler is an implementation of the korvane.v1.ClearingService service.
 type ClearingServiceHandler interface {
 	// Saves up to 4,096 obligations, cancellations or one-sided rows. Any member may submit any that is signed.
+	// Believe one authority if its proof holds and the answer is an acknowledgement, CONFLICT, FORGOTTEN, UNMATCHED, CANCELLATION_REQUESTED,
+	// SIDE_CHANGED, SIDE_WITHDRAWN, SIDE_EXPIRED, ALREADY_MATCHED, ALREADY_SAVED, NOT_HOLDABLE or STALE_VERSION. Believe any other refusal only
+	// from three, even if it has a proof. A proved acknowledgement overrules every refusal.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Says what became of up to 4,096 obligations to which the caller is party, or which it sent as a venue.
+	// Believe each status from three, and STATE_UNKNOWN from five. A status is that of an identity, so set with_terms and compare the saved terms
+	// with your own. The call waits for the outcomes of any commit that the authority has signed.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Describes a cycle, with its attempts and their certificates.
+	// Believe the description from three, and each certificate by its proof. An authority may give a verdict before it has the certificate: ask
+	// another, or ask again. Cycle 0 is MALFORMED.
 	GetCycle(context.Context, *v1.GetCycleRequest) (*v1.GetCycleResponse, error)
 	// Makes, draws or releases up to 1,024 reservations, and answers once the ledger has.
+	// Send the identical list to four authorities at once, so that the log orders it once, and to the others if those are slow. Believe each
+	// result from three.
 	Reserve(context.Context, *v1.ReserveRequest) (*v1.ReserveResponse, error)
 	// Describes a reservation to its member or its beneficiary.
+	// Believe the description from three, STATE_UNKNOWN from five, and the certificate by its proof.
 	GetReservation(context.Context, *v1.GetReservationRequest) (*v1.GetReservationResponse, error)
-	// Lists a page of the open reservations that the caller has made or that are in its favour. Believe it from three.
+	// Lists up to 1,024 of the open reservations that the caller has made or that are in its favour. Believe each page from three.
 	ListReservations(context.Context, *v1.ListReservationsRequest) (*v1.ListReservationsResponse, error)
 }
 
@@ -351,12 +371,18 @@ var (
 // LedgerServiceClient is a client for the korvane.v1.LedgerService service.
 type LedgerServiceClient interface {
 	// Carries out up to 1,024 ledger transactions (orders) with up to 2,048 postings in all.
+	// Send the identical list to three replicas at once, and to the fourth if those are slow. Believe each result from two.
 	PlaceOrders(context.Context, *v1.PlaceOrdersRequest) (*v1.PlaceOrdersResponse, error)
 	// Says what became of up to 1,024 of the caller's own ledger transactions, whichever of its keys signed them.
+	// Believe each status from two, and STATE_UNKNOWN from three. Only STATE_DECIDED is final.
 	GetOrders(context.Context, *v1.GetOrdersRequest) (*v1.GetOrdersResponse, error)
-	// Reads the caller's positions.
+	// Reads the caller's positions. Send two replicas the very same request. If their versions differ, ask the replica with the lower version for
+	// exactly the higher one. Believe the answer once both give it, and otherwise try another pair. Never confirm a version that only one replica
+	// has named without this comparison, because that replica could choose any true moment of the past.
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
 	// Streams the certificates on cycles that this ledger has applied, in order.
+	// Call all four replicas, and believe each verdict from two. After a break, start again from the last cycle that you took, and skip the
+	// repeats. The stream reaches back to cycle 1.
 	WatchVerdicts(context.Context, *v1.WatchVerdictsRequest) (LedgerServiceWatchVerdictsClientStream, error)
 }
 
@@ -390,12 +416,18 @@ func (s LedgerServiceWatchVerdictsClientStream) Close() error {
 // LedgerServiceHandler is an implementation of the korvane.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// Carries out up to 1,024 ledger transactions (orders) with up to 2,048 postings in all.
+	// Send the identical list to three replicas at once, and to the fourth if those are slow. Believe each result from two.
 	PlaceOrders(context.Context, *v1.PlaceOrdersRequest) (*v1.PlaceOrdersResponse, error)
 	// Says what became of up to 1,024 of the caller's own ledger transactions, whichever of its keys signed them.
+	// Believe each status from two, and STATE_UNKNOWN from three. Only STATE_DECIDED is final.
 	GetOrders(context.Context, *v1.GetOrdersRequest) (*v1.GetOrdersResponse, error)
-	// Reads the caller's positions.
+	// Reads the caller's positions. Send two replicas the very same request. If their versions differ, ask the replica with the lower version for
+	// exactly the higher one. Believe the answer once both give it, and otherwise try another pair. Never confirm a version that only one replica
+	// has named without this comparison, because that replica could choose any true moment of the past.
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
 	// Streams the certificates on cycles that this ledger has applied, in order.
+	// Call all four replicas, and believe each verdict from two. After a break, start again from the last cycle that you took, and skip the
+	// repeats. The stream reaches back to cycle 1.
 	WatchVerdicts(context.Context, *v1.WatchVerdictsRequest, LedgerServiceWatchVerdictsServerStream) error
 }
 
@@ -548,8 +580,10 @@ var (
 // NodeServiceClient is a client for the korvane.v1.NodeService service.
 type NodeServiceClient interface {
 	// Says how far this node is. It needs no auth token, and tells nothing of any member.
+	// Believe nothing from one node.
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 	// Lists the contradictory signatures that this node has seen.
+	// Believe only what the evidence itself proves.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 }
 
@@ -562,8 +596,10 @@ func NewNodeServiceClient(client *connect.Client) NodeServiceClient {
 // NodeServiceHandler is an implementation of the korvane.v1.NodeService service.
 type NodeServiceHandler interface {
 	// Says how far this node is. It needs no auth token, and tells nothing of any member.
+	// Believe nothing from one node.
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 	// Lists the contradictory signatures that this node has seen.
+	// Believe only what the evidence itself proves.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 }
 

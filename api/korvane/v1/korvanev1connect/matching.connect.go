@@ -72,8 +72,8 @@ var (
 type MatchingServiceClient interface {
 	// Says what became of up to 4,096 sides of trades to which the caller is party. Believe each from three, and STATE_UNKNOWN from five.
 	GetSides(context.Context, *v1.GetSidesRequest) (*v1.GetSidesResponse, error)
-	// Names a page of the caller's unmatched sides, or of the allegements against it. Honest answers differ while sides
-	// come and go. So ask five authorities, and confirm what any of them names with GetSides.
+	// Names up to 1,024 of the caller's unmatched sides, or of the allegements against it. Honest answers differ while sides come and go, so
+	// believe none of them. Ask five authorities, confirm each side that any of them names with GetSides, and go on from the third lowest next.
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
 	// Tells of the caller's own vetoes of up to 4,096 whole trades. Believe each from five.
 	GetVetoes(context.Context, *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error)
@@ -91,8 +91,8 @@ func NewMatchingServiceClient(client *connect.Client) MatchingServiceClient {
 type MatchingServiceHandler interface {
 	// Says what became of up to 4,096 sides of trades to which the caller is party. Believe each from three, and STATE_UNKNOWN from five.
 	GetSides(context.Context, *v1.GetSidesRequest) (*v1.GetSidesResponse, error)
-	// Names a page of the caller's unmatched sides, or of the allegements against it. Honest answers differ while sides
-	// come and go. So ask five authorities, and confirm what any of them names with GetSides.
+	// Names up to 1,024 of the caller's unmatched sides, or of the allegements against it. Honest answers differ while sides come and go, so
+	// believe none of them. Ask five authorities, confirm each side that any of them names with GetSides, and go on from the third lowest next.
 	ListSides(context.Context, *v1.ListSidesRequest) (*v1.ListSidesResponse, error)
 	// Tells of the caller's own vetoes of up to 4,096 whole trades. Believe each from five.
 	GetVetoes(context.Context, *v1.GetVetoesRequest) (*v1.GetVetoesResponse, error)

@@ -102,14 +102,22 @@ var (
 // FeedServiceClient is a client for the korvane.v1.FeedService service.
 type FeedServiceClient interface {
 	// Lists what committed cycles did with the caller's obligations, in cycle order.
+	// Send three authorities the very same request, believe the page that they agree on, and go on from its next. If they say early, ask for less,
+	// or wait. A whole feed is, for each cycle, each shard's outcomes in turn. Ask a little after a cut-off, because near one these calls wait.
+	// With exceptions_only, an obligation that was acknowledged for a cycle and is not listed in that cycle has settled in it: check the sum of
+	// unlisted against your own count.
 	GetOutcomes(context.Context, *v1.GetOutcomesRequest) (*v1.GetOutcomesResponse, error)
 	// Lists the caller's obligations that were still to be tried after a committed cycle.
+	// Those are the obligations that GetFunding counts. It says early while the authority is counting afresh. Believe each page from three.
 	GetUnsettled(context.Context, *v1.GetUnsettledRequest) (*v1.GetUnsettledResponse, error)
 	// Says how far this authority's shard has come. Honest answers differ.
+	// Believe the third highest of five.
 	GetLastBatch(context.Context, *v1.GetLastBatchRequest) (*v1.GetLastBatchResponse, error)
 	// Lists what has become of the sides that name the caller, and counterparties' requests to cancel, in the order of the log. It tells nothing from before version 4.
+	// Read up to the last committed cycle and the shard's GetLastBatch, and then read the outcomes of the cycles that every shard's cursor has
+	// passed. Believe each page from three.
 	GetEvents(context.Context, *v1.GetEventsRequest) (*v1.GetEventsResponse, error)
-	// Waits until GetEvents may have more. Its answer is only a hint.
+	// Waits up to 15 s until GetEvents may have more. Wait at three authorities for each shard. Believe nobody: the answer only says when to read.
 	AwaitEvents(context.Context, *v1.AwaitEventsRequest) (*v1.AwaitEventsResponse, error)
 }
 
@@ -122,14 +130,22 @@ func NewFeedServiceClient(client *connect.Client) FeedServiceClient {
 // FeedServiceHandler is an implementation of the korvane.v1.FeedService service.
 type FeedServiceHandler interface {
 	// Lists what committed cycles did with the caller's obligations, in cycle order.
+	// Send three authorities the very same request, believe the page that they agree on, and go on from its next. If they say early, ask for less,
+	// or wait. A whole feed is, for each cycle, each shard's outcomes in turn. Ask a little after a cut-off, because near one these calls wait.
+	// With exceptions_only, an obligation that was acknowledged for a cycle and is not listed in that cycle has settled in it: check the sum of
+	// unlisted against your own count.
 	GetOutcomes(context.Context, *v1.GetOutcomesRequest) (*v1.GetOutcomesResponse, error)
 	// Lists the caller's obligations that were still to be tried after a committed cycle.
+	// Those are the obligations that GetFunding counts. It says early while the authority is counting afresh. Believe each page from three.
 	GetUnsettled(context.Context, *v1.GetUnsettledRequest) (*v1.GetUnsettledResponse, error)
 	// Says how far this authority's shard has come. Honest answers differ.
+	// Believe the third highest of five.
 	GetLastBatch(context.Context, *v1.GetLastBatchRequest) (*v1.GetLastBatchResponse, error)
 	// Lists what has become of the sides that name the caller, and counterparties' requests to cancel, in the order of the log. It tells nothing from before version 4.
+	// Read up to the last committed cycle and the shard's GetLastBatch, and then read the outcomes of the cycles that every shard's cursor has
+	// passed. Believe each page from three.
 	GetEvents(context.Context, *v1.GetEventsRequest) (*v1.GetEventsResponse, error)
-	// Waits until GetEvents may have more. Its answer is only a hint.
+	// Waits up to 15 s until GetEvents may have more. Wait at three authorities for each shard. Believe nobody: the answer only says when to read.
 	AwaitEvents(context.Context, *v1.AwaitEventsRequest) (*v1.AwaitEventsResponse, error)
 }
 
@@ -322,16 +338,22 @@ var (
 // StatementServiceClient is a client for the korvane.v1.StatementService service.
 type StatementServiceClient interface {
 	// Says what the caller held when a cycle had just been applied, however long ago.
+	// Believe the answer from two.
 	GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error)
 	// Lists all that changed the caller's balances, in the order in which it was applied.
+	// Believe each page from two. A statement of cycles a to b is GetBalances of a-1, GetMovements from a to b, and GetBalances of b. The balances
+	// add up, and so do the reserved amounts.
 	GetMovements(context.Context, *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error)
 	// Lists the deposits, transfers and draws that the caller has received, as soon as they are applied.
+	// Read up to the second highest of three replicas' settled_cycle and applied, from GetInfo. Believe each page from two.
 	GetCredits(context.Context, *v1.GetCreditsRequest) (*v1.GetCreditsResponse, error)
-	// Waits until GetCredits may have more. Its answer is only a hint.
+	// Waits up to 15 s until GetCredits may have more. Wait at two replicas. Believe nobody: the answer only says when to read.
 	AwaitCredits(context.Context, *v1.AwaitCreditsRequest) (*v1.AwaitCreditsResponse, error)
 	// Says when this ledger applied the commits of some cycles. A cycle is final when both ledgers have.
+	// Believe the answer from two.
 	GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error)
 	// Lists who held one security when a cycle had just been applied, however long ago. Only TitleNet's issuer may ask.
+	// Believe each page from two.
 	GetHolders(context.Context, *v1.GetHoldersRequest) (*v1.GetHoldersResponse, error)
 }
 
@@ -344,16 +366,22 @@ func NewStatementServiceClient(client *connect.Client) StatementServiceClient {
 // StatementServiceHandler is an implementation of the korvane.v1.StatementService service.
 type StatementServiceHandler interface {
 	// Says what the caller held when a cycle had just been applied, however long ago.
+	// Believe the answer from two.
 	GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error)
 	// Lists all that changed the caller's balances, in the order in which it was applied.
+	// Believe each page from two. A statement of cycles a to b is GetBalances of a-1, GetMovements from a to b, and GetBalances of b. The balances
+	// add up, and so do the reserved amounts.
 	GetMovements(context.Context, *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error)
 	// Lists the deposits, transfers and draws that the caller has received, as soon as they are applied.
+	// Read up to the second highest of three replicas' settled_cycle and applied, from GetInfo. Believe each page from two.
 	GetCredits(context.Context, *v1.GetCreditsRequest) (*v1.GetCreditsResponse, error)
-	// Waits until GetCredits may have more. Its answer is only a hint.
+	// Waits up to 15 s until GetCredits may have more. Wait at two replicas. Believe nobody: the answer only says when to read.
 	AwaitCredits(context.Context, *v1.AwaitCreditsRequest) (*v1.AwaitCreditsResponse, error)
 	// Says when this ledger applied the commits of some cycles. A cycle is final when both ledgers have.
+	// Believe the answer from two.
 	GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error)
 	// Lists who held one security when a cycle had just been applied, however long ago. Only TitleNet's issuer may ask.
+	// Believe each page from two.
 	GetHolders(context.Context, *v1.GetHoldersRequest) (*v1.GetHoldersResponse, error)
 }
 

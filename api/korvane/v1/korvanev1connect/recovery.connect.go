@@ -98,6 +98,7 @@ var (
 
 // RecoveryServiceClient is a client for the korvane.v1.RecoveryService service.
 type RecoveryServiceClient interface {
+	// Lists the signed heads that another group has left at this node.
 	GetKeptHeads(context.Context, *v1.GetKeptHeadsRequest) (*v1.GetKeptHeadsResponse, error)
 	// Has the process read all its history again, before another's disk is given up. Workers serve this too.
 	CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error)
@@ -121,6 +122,7 @@ func NewRecoveryServiceClient(client *connect.Client) RecoveryServiceClient {
 
 // RecoveryServiceHandler is an implementation of the korvane.v1.RecoveryService service.
 type RecoveryServiceHandler interface {
+	// Lists the signed heads that another group has left at this node.
 	GetKeptHeads(context.Context, *v1.GetKeptHeadsRequest) (*v1.GetKeptHeadsResponse, error)
 	// Has the process read all its history again, before another's disk is given up. Workers serve this too.
 	CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error)

@@ -40,6 +40,7 @@ var (
 
 // RosterServiceClient is a client for the korvane.v1.RosterService service.
 type RosterServiceClient interface {
+	// Lists up to 1,024 handovers, and the moves. It needs no auth token. Believe each handover that is valid.
 	GetHandovers(context.Context, *v1.GetHandoversRequest) (*v1.GetHandoversResponse, error)
 }
 
@@ -51,6 +52,7 @@ func NewRosterServiceClient(client *connect.Client) RosterServiceClient {
 
 // RosterServiceHandler is an implementation of the korvane.v1.RosterService service.
 type RosterServiceHandler interface {
+	// Lists up to 1,024 handovers, and the moves. It needs no auth token. Believe each handover that is valid.
 	GetHandovers(context.Context, *v1.GetHandoversRequest) (*v1.GetHandoversResponse, error)
 }
 

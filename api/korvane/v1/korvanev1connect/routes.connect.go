@@ -42,6 +42,8 @@ var (
 type RouteServiceClient interface {
 	// Says which of this authority's workers takes each shard's calls. It needs no auth token.
 	// A client need not ask: the authority's listed address passes calls on, more slowly.
+	// Believe what an authority says of itself, for as long as those addresses show its link key. Ask again after a failure, and every ten
+	// seconds.
 	GetRoutes(context.Context, *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error)
 }
 
@@ -55,6 +57,8 @@ func NewRouteServiceClient(client *connect.Client) RouteServiceClient {
 type RouteServiceHandler interface {
 	// Says which of this authority's workers takes each shard's calls. It needs no auth token.
 	// A client need not ask: the authority's listed address passes calls on, more slowly.
+	// Believe what an authority says of itself, for as long as those addresses show its link key. Ask again after a failure, and every ten
+	// seconds.
 	GetRoutes(context.Context, *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error)
 }
 

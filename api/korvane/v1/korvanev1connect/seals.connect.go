@@ -73,7 +73,8 @@ type SealServiceClient interface {
 	SubmitSeal(context.Context, *v1.SubmitSealRequest) (*v1.SubmitSealResponse, error)
 	// Reads a folder's last seal. Believe the answer from five.
 	GetSeal(context.Context, *v1.GetSealRequest) (*v1.GetSealResponse, error)
-	// Saves encrypted records of a folder's journal on this authority's disk. Give them to five before their seal.
+	// Saves encrypted records of a folder's journal on this authority's disk.
+	// Believe that they are saved from five, and only then send their seal.
 	KeepRecords(context.Context, *v1.KeepRecordsRequest) (*v1.KeepRecordsResponse, error)
 	// Reads such records. Check each by its hash, and believe five that have none.
 	GetRecords(context.Context, *v1.GetRecordsRequest) (*v1.GetRecordsResponse, error)
@@ -91,7 +92,8 @@ type SealServiceHandler interface {
 	SubmitSeal(context.Context, *v1.SubmitSealRequest) (*v1.SubmitSealResponse, error)
 	// Reads a folder's last seal. Believe the answer from five.
 	GetSeal(context.Context, *v1.GetSealRequest) (*v1.GetSealResponse, error)
-	// Saves encrypted records of a folder's journal on this authority's disk. Give them to five before their seal.
+	// Saves encrypted records of a folder's journal on this authority's disk.
+	// Believe that they are saved from five, and only then send their seal.
 	KeepRecords(context.Context, *v1.KeepRecordsRequest) (*v1.KeepRecordsResponse, error)
 	// Reads such records. Check each by its hash, and believe five that have none.
 	GetRecords(context.Context, *v1.GetRecordsRequest) (*v1.GetRecordsResponse, error)

@@ -61,12 +61,16 @@ var (
 
 // MandateServiceClient is a client for the korvane.v1.MandateService service.
 type MandateServiceClient interface {
-	// Has the log take up to 1,024 mandates. Anybody with an auth token may submit any that is signed. Believe each result from three.
-	// A read may show the mandate before, until five have answered with no refusal or with BAD_MANDATE_NUMBER.
+	// Has the log take up to 1,024 mandates. Anybody with an auth token may submit any that is signed. Believe a refusal from three, and that a
+	// mandate is in force from five. If three say that it is in force and two say BAD_MANDATE_NUMBER, GetMandates decides. A read may show the
+	// mandate before, until five have answered with no refusal or with BAD_MANDATE_NUMBER.
 	SubmitMandates(context.Context, *v1.SubmitMandatesRequest) (*v1.SubmitMandatesResponse, error)
-	// Lists a page of the mandates that the caller has given, or that it has been given as a venue.
+	// Lists up to 4,096 of the mandates that the caller has given, or that it has been given as a venue. Believe the terms from five, and take the
+	// third highest of their open amounts. That amount is complete only if three answers that are not incomplete give it or less. If they do not,
+	// ask the other two authorities as well.
 	GetMandates(context.Context, *v1.GetMandatesRequest) (*v1.GetMandatesResponse, error)
 	// Says which of the caller's new trades its mandates, its dated limit or a total of dated trades may reject untried.
+	// Ask five, and believe a doubt that three of them have.
 	GetOverruns(context.Context, *v1.GetOverrunsRequest) (*v1.GetOverrunsResponse, error)
 }
 
@@ -78,12 +82,16 @@ func NewMandateServiceClient(client *connect.Client) MandateServiceClient {
 
 // MandateServiceHandler is an implementation of the korvane.v1.MandateService service.
 type MandateServiceHandler interface {
-	// Has the log take up to 1,024 mandates. Anybody with an auth token may submit any that is signed. Believe each result from three.
-	// A read may show the mandate before, until five have answered with no refusal or with BAD_MANDATE_NUMBER.
+	// Has the log take up to 1,024 mandates. Anybody with an auth token may submit any that is signed. Believe a refusal from three, and that a
+	// mandate is in force from five. If three say that it is in force and two say BAD_MANDATE_NUMBER, GetMandates decides. A read may show the
+	// mandate before, until five have answered with no refusal or with BAD_MANDATE_NUMBER.
 	SubmitMandates(context.Context, *v1.SubmitMandatesRequest) (*v1.SubmitMandatesResponse, error)
-	// Lists a page of the mandates that the caller has given, or that it has been given as a venue.
+	// Lists up to 4,096 of the mandates that the caller has given, or that it has been given as a venue. Believe the terms from five, and take the
+	// third highest of their open amounts. That amount is complete only if three answers that are not incomplete give it or less. If they do not,
+	// ask the other two authorities as well.
 	GetMandates(context.Context, *v1.GetMandatesRequest) (*v1.GetMandatesResponse, error)
 	// Says which of the caller's new trades its mandates, its dated limit or a total of dated trades may reject untried.
+	// Ask five, and believe a doubt that three of them have.
 	GetOverruns(context.Context, *v1.GetOverrunsRequest) (*v1.GetOverrunsResponse, error)
 }
 
