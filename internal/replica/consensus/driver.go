@@ -90,6 +90,7 @@ type driver struct {
 
 	announcedAt time.Time
 	helpUntil   time.Time
+	arrivals    arrivals
 
 	at      position // The height and round for which messages were last released.
 	atSince time.Time
@@ -212,6 +213,7 @@ func (d *driver) review() {
 			d.startEngine()
 		}
 	}
+	d.reviewDebts()
 	d.release()
 }
 

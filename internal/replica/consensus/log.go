@@ -210,6 +210,8 @@ type link struct {
 	following atomic.Bool   // It says that it does not vote, so it will not propose.
 	tenure    atomic.Uint32 // How often Replaced has been called for it.
 
+	owesSince atomic.Pointer[time.Time] // See overdue.go. It is nil while the peer keeps up.
+
 	excusedUpTo atomic.Uint64 // The last height at which it is not reported for voting twice.
 }
 
