@@ -57,7 +57,7 @@ Every command has --json, and --help with an example.`,
 	addGroup(root, "Watch and audit it:", statusCommand(), consoleCommand(), evidenceCommand(), exportCommand(), auditCommand())
 	addGroup(root, "Change it:", append(governanceCommands(), consentCommand(), recoverCommand(), mayStopCommand(), mayDestroyCommand(), backupCommand())...)
 	addGroup(root, "Measure it:", generateCommand(), replayCommand(), checkCommand(), initCommand())
-	root.AddCommand(exitCodesTopic())
+	root.AddCommand(exitCodesTopic(), filesTopic(), repeatsTopic())
 	root.SetUsageTemplate(root.UsageTemplate() + "{{if .Runnable}}\n'korvane help exit-codes' says what each exit code means.\n{{end}}")
 	makeFlagsStrict(root)
 	return root

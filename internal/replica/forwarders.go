@@ -138,7 +138,7 @@ func (all *forwarders) canWait(entry []byte) bool {
 
 func (all *forwarders) export() {
 	for i := range all.Group.Size() {
-		all.Monitor.Gauge("refused_forwards", "Entries that a peer forwarded beyond its allowance for those with no effect, since this process started.", func() float64 {
+		all.Monitor.Gauge("refused_forwards", "Entries that a peer forwarded beyond its allowance for those with no effect, since this process started. A dishonest node makes it rise for good, but so can a heavy load for a while.", func() float64 {
 			all.mu.Lock()
 			defer all.mu.Unlock()
 			return float64(all.byPeer[i].refused)

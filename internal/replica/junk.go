@@ -150,11 +150,11 @@ func (r *ProposerRecords) OfJunk() (seats []protocol.NodeID) {
 func (r *ProposerRecords) export() {
 	for i := range r.Group.Size() {
 		seat := r.Group.Node(i)
-		r.Monitor.Gauge("junk_blocks", "Blocks that a node signed and that no honest node would have made.", func() float64 {
+		r.Monitor.Gauge("junk_blocks", "Blocks that a node signed and that no honest node would have made. Double votes count too.", func() float64 {
 			blocks, _ := r.of(seat)
 			return float64(blocks)
 		}, "proposer", seat.String())
-		r.Monitor.Gauge("no_op_entries", "Entries in a node's blocks that had no effect, since this process started. Honest nodes have some.", func() float64 {
+		r.Monitor.Gauge("no_op_entries", "Entries in a node's blocks that had no effect, since this process started. Honest nodes have some. A dishonest peer can feed them more, so this proves nothing.", func() float64 {
 			_, entries := r.of(seat)
 			return float64(entries)
 		}, "proposer", seat.String())

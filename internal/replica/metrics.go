@@ -14,8 +14,8 @@ func (n *Node) export() {
 	m := n.Monitor
 	m.ReadyWhen(n.Health.Readiness)
 	m.Gauge("signing", "1 once the node has caught up after its start, and so votes, signs and answers.", func() float64 { return monitor.Bit(n.Ready()) })
-	m.Gauge("archive_missing_dates", "Days of archived history that this node is not known to have in full.", func() float64 { return float64(n.Followers.MissingDays()) })
-	m.Gauge("archive_move_failing", "1 while old history cannot be moved to the archive folder.", func() float64 { return monitor.Bit(n.Fetcher.coldStorage.moveFails.Load()) })
+	m.Gauge("archive_missing_dates", "Days of archived history that this node is not known to have in full. An authority counts its workers' days too.", func() float64 { return float64(n.Followers.MissingDays()) })
+	m.Gauge("archive_move_failing", "1 while old history cannot be moved to the archive folder. The data folder then fills.", func() float64 { return monitor.Bit(n.Fetcher.coldStorage.moveFails.Load()) })
 	n.Proposers.export()
 	n.forwarders.export()
 	if n.mirror == nil {
@@ -32,7 +32,7 @@ func (n *Node) export() {
 		height, applied, _ := n.Followers.Progress()
 		return float64(height - applied)
 	})
-	m.Gauge("clock_jump_seconds", "How far the host's clock has jumped from this node's time, now or in the last 15 minutes.", func() float64 {
+	m.Gauge("clock_jump_seconds", "How far the host's clock has jumped from this node's time, now or in the last 15 minutes. Up to 2 s does not count.", func() float64 {
 		return n.Clock.Jump().Seconds()
 	})
 	m.Gauge("disk_free_bytes", "Room left on the file system of the data folder.", func() float64 {
@@ -53,7 +53,7 @@ func (n *Node) export() {
 			continue
 		}
 		if n.mirror == nil { // A node with a mirror is not linked to all the others.
-			m.Gauge("spare_signers", "How many more nodes of a group this one hears than make a quorum.", func() float64 {
+			m.Gauge("spare_signers", "How many more nodes of a group this one hears than make a quorum. Nodes that are catching up count.", func() float64 {
 				return float64(n.Health.heardOf(g) - g.Quorum())
 			}, "group", g.String())
 		}
@@ -76,7 +76,7 @@ func (n *Node) exportSettlement() {
 		settled, _ := read()
 		return max(0, n.Now().Sub(n.Net().FallsDue(settled+1)).Seconds())
 	})
-	n.Monitor.Gauge("oldest_lock_seconds", "The age of the oldest lock for a cycle that may still stand. If the node did not see it begin, it counts from that cycle's cut-off.", func() float64 {
+	n.Monitor.Gauge("oldest_lock_seconds", "The age of the oldest lock for a cycle that may still stand. If the node did not see it begin, it counts from that cycle's cut-off. Reservations do not count.", func() float64 {
 		_, lock := read()
 		age, _ := lock.Age(n.Net(), n.Now())
 		return age.Seconds()

@@ -58,7 +58,14 @@ func commands(root string) (string, error) {
 	if err := describe(); err != nil {
 		return "", err
 	}
-	codes, err := run(dir, program, "help", "exit-codes")
-	return "# Commands\n\nThis is what `korvane help` says of each command, and of [the exit codes](#exit-codes).\n\n| command | what it does |\n| --- | --- |\n" +
-		index.String() + "\n## Exit codes\n\n```\n" + strings.TrimSpace(codes) + "\n```\n" + sections.String(), err
+	var topics strings.Builder
+	for _, title := range []string{"Exit codes", "Files", "Repeats"} {
+		help, err := run(dir, program, "help", strings.ReplaceAll(strings.ToLower(title), " ", "-"))
+		if err != nil {
+			return "", err
+		}
+		fmt.Fprintf(&topics, "\n## %s\n\n```\n%s\n```\n", title, strings.TrimSpace(help))
+	}
+	return "# Commands\n\nThis is what `korvane help` says of each command, and of [exit codes](#exit-codes), [files](#files) and [repeats](#repeats).\n\n| command | what it does |\n| --- | --- |\n" +
+		index.String() + topics.String() + sections.String(), nil
 }

@@ -53,7 +53,7 @@ func (m *Monitor) exportFill() {
 		"dated_total":      func(f Fill) uint32 { return f.Dated },
 		"side_total":       func(f Fill) uint32 { return f.Sides },
 	} {
-		m.Gauge("common_part_used_ratio", "How much of a total's common part is used, in the fullest shard that this process runs.", func() float64 {
+		m.Gauge("common_part_used_ratio", "How much of a total's common part is used, in the fullest shard that this process runs. From 1, members have only their reserved quotas.", func() float64 {
 			return float64(percent(m.Intake.Backlog().Fill)) / 100
 		}, "total", total)
 	}

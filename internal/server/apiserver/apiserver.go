@@ -125,7 +125,7 @@ func crashOnPanic(n *replica.Node) connect.ServerInterceptor {
 // countCalls leaves out those that the admission filter turned away, which never named a procedure.
 func countCalls(n *replica.Node) connect.ServerInterceptor {
 	calls := n.Monitor.NewCounterVec(prometheus.CounterOpts{
-		Name: "calls_total", Help: "Calls to the API that have ended: OK, FAILED, or the reason for which they were refused as a whole.",
+		Name: "calls_total", Help: "Calls to the API that have ended: OK, FAILED, or the reason for which they were refused as a whole. RETRY_LATER means overload.",
 	}, []string{"procedure", "result"})
 	return func(next connect.ServerFunc) connect.ServerFunc {
 		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {

@@ -31,13 +31,13 @@ func (s *Scheduler) Submissions() *Submissions {
 	q := &Submissions{Queue: s.Queue(Obligations), crowd: newCrowd(s.processor.cores, n.Net().Shards)}
 	q.outOfStep = func() bool { return n.Health.OutOfStep() }
 	q.meter = &n.Monitor.Intake
-	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
+	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow. At 512 they are slow whatever it does.", func() float64 {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		return q.fair.window
 	})
 	q.brake = &brake{schedule: func() schedule { return n.Net() }, now: n.Now, rows: map[uint64]int{}}
-	n.Monitor.Gauge("intake_braked_rows_per_second", "The rate to which this process has slowed intake, because cycles take longer to settle than they last. Otherwise 0.", q.brake.limit)
+	n.Monitor.Gauge("intake_braked_rows_per_second", "The rate to which this process has slowed intake, because cycles take longer to settle than they last. Otherwise 0. If it is not 0, add cores or lengthen the cycle.", q.brake.limit)
 	s.submissions = q
 	return q
 }

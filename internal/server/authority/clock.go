@@ -99,7 +99,7 @@ func newClock(n *replica.Node, g *gatherer, onDue func(cycle uint64, length, blo
 		}
 		return max(0, n.Net().Opened(c.closed+1).Sub(n.Now()).Seconds())
 	})
-	n.Monitor.Gauge("clock_unwitnessed_seconds", "How far this node's time is ahead of the ledgers' and the log's. It cuts cycles by theirs.", func() float64 {
+	n.Monitor.Gauge("clock_unwitnessed_seconds", "How far this node's time is ahead of the ledgers' and the log's. It cuts cycles by theirs. It is 0 unless the node started with a wrong time, or has heard none of them since.", func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return c.unwitnessed(n.Net()).Seconds()

@@ -57,7 +57,7 @@ func newOutageVotes(n *replica.Node) *outageVotes {
 	v := &outageVotes{node: n, heard: n.Attester.Heard, uptime: newUptime(n.ID, n.Net().Shards), founding: n.Orderer.Log().Height() == 0}
 	v.now = func() moment { return moment{node: n.Now(), timers: time.Now()} }
 	absences := n.Monitor.NewCounterVec(prometheus.CounterOpts{
-		Name: "absences_total", Help: "How often a node has been among those for want of which this authority found the service away, and why.",
+		Name: "absences_total", Help: "How often a node has been among those for want of which this authority found the service away, and why. The cause silent is a node or a link that is down. log_still and shard_unserved are usually a disk or a worker.",
 	}, []string{"peer", "cause"})
 	v.uptime.onAway = func(absent []absentee, halted bool) {
 		var names []string

@@ -45,7 +45,7 @@ func newWatch(n *replica.Node, records machine.Records) *watch {
 	gauge("reservations", "Reservations that are held.", func(o council.Overview) int { return o.Reservations })
 	gauge("open_requests", "Reservations, draws and releases that await a ledger.", func(o council.Overview) int { return o.OpenRequests })
 	for _, ledger := range protocol.Ledgers {
-		n.Monitor.Gauge("repaired_balances", "Balances that the council had wrong and a ledger has corrected, since the genesis.", func() float64 {
+		n.Monitor.Gauge("repaired_balances", "Balances that the council had wrong and a ledger has corrected, since the genesis. If it rises, that ledger has signed something false, so export and audit it.", func() float64 {
 			o, _, _ := w.Now()
 			return float64(o.Ledgers[ledger].Repaired)
 		}, "ledger", ledger.String())
@@ -108,7 +108,7 @@ func (w *watch) run(ctx context.Context) error {
 	}, []string{"part"})
 	steps := n.Monitor.NewCounter(prometheus.CounterOpts{Name: "netting_steps_total", Help: "The steps that netting took, in cycles that are final."})
 	bound := n.Monitor.NewCounter(prometheus.CounterOpts{
-		Name: "netting_budget_bound_total", Help: "Final cycles in which some members' obligations spent their whole share of netting's budget.",
+		Name: "netting_budget_bound_total", Help: "Final cycles in which some members' obligations spent their whole share of netting's budget. The log's warning names those members.",
 	})
 	for {
 		var cycle uint64
