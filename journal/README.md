@@ -161,6 +161,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [138 A repair costs by its late rows](138-a-repair-costs-by-its-late-rows.md) | Mark accounts as rows are posted, keep the blame between mends, and reserve memory at the whole draft | A tally that runs beside a mend (reasoned) | The cut's repair after a rush fell from 287 ms to 101, with the same exclusions. | b1631825 |
 | [139 Mends up to the cut](139-mends-up-to-the-cut.md) | Call for a mend while there is time for its overhead | A cut that abandons a mend (reasoned) | On 15 hosts the last mend began under 0.1 s before the cut-off, in a cycle without a rush. | f89dac26 |
 | [144 The close of a record day, in full](144-the-record-day-in-full.md) | Checkpoints wait out the rush | Huge pages, which gained nothing | The target's run on 15 hosts, with limited mandates and faults | e4891872 |
+| [149 A manual for a bank](149-a-manual-for-a-bank.md) | Rewrite each page for its reader, and move rare cases to the help and the packages' READMEs | Starting from 0579c5ac's pages, and a second, longer rulebook | From 43,450 words to 23,000, with every rule's label kept | this entry's |
 
 ## Bugs
 
@@ -233,3 +234,4 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Performance of version 1](runs/performance-of-version-1.md) | The manual's figures until 68e3ceba: beside PostgreSQL, against the targets, on 15 hosts, and at a million a second |
 | [Timings of version 2](runs/timings-of-version-2.md) | Runs on a quiet host, with the targets met and missed |
 | [Timings with drafts](runs/timings-with-drafts.md) | The gateway, a day beside PostgreSQL, distance, the market's hard days and large books, with the targets met and missed |
+| [Every change and fix, by release](runs/changes-by-release.md) | The full lists that the changelog had |

@@ -52,7 +52,7 @@ func knownIssues(root string) (string, error) {
 		sections[rank] += fmt.Sprintf("\n### %s\n\n%s- [Cause and tests](../%s)\n", id, moveLinks(fields[2], "journal/bugs", "docs"), file)
 	}
 	text := "# Known issues\n\nThese bugs are open in this release, the worst kinds first. Limits of the design are in [the rulebook](RULEBOOK.md#not-promised).\n" +
-		"A network on an earlier protocol version also has the bugs whose fixes [the changelog](../CHANGELOG.md) marks with a later one.\n"
+		"A network on an earlier protocol version also has the bugs that [later versions](../spec/versions.md) fix.\n"
 	for rank, section := range sections {
 		if section != "" {
 			text += "\n## " + severities[rank].heading + "\n" + section
