@@ -29,7 +29,7 @@ func reasons(root string) (string, error) {
 	return `# Reasons
 
 Every refusal or rejection by a node has one of these codes. Codes are never renamed or reused, but a later release may add some.
-[The specification](../../spec/reasons.md) has the exact conditions, and [the gateway](../members/GATEWAY.md) has a few codes of its own.
+[The specification](../../spec/reasons.md) says which are no refusals, and [the gateway](../members/GATEWAY.md) has a few codes of its own.
 
 | reason | meaning, and what to do |
 | --- | --- |

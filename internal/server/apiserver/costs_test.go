@@ -40,7 +40,7 @@ func tables() string {
 		fmt.Fprintf(&b, "| %s | %s |\n", class.work, most)
 	}
 	b.WriteString("\n| calls that share a room, and their rows | all callers | one caller | only for |\n| --- | --- | --- | --- |\n")
-	fmt.Fprintf(&b, "| `Submit`: its rows | %d to %d for each of up to %d cores | [an equal part](../spec/api.md#flow-control) | |\n", minWindow, maxWindow, windowCores)
+	fmt.Fprintf(&b, "| `Submit`: its rows | %d to %d for each of up to %d cores | [an equal part](#the-queue-of-submit) | |\n", minWindow, maxWindow, windowCores)
 	for _, room := range rooms[Obligations+1:] {
 		size := fmt.Sprint(room.size)
 		if room.ofLog {

@@ -16,7 +16,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// spec/seals.md has the bytes of a change and of its records.
+// README.md and spec/seals.md have the bytes of a change and of its records.
 
 // A writeKind says what becomes of a write if another copy of the folder is sealed first.
 type writeKind byte
