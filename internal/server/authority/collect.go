@@ -19,8 +19,11 @@ const (
 	// Chunks grow while they come at once, so that little crosses after a cut, and few round trips make up
 	// for a long absence.
 	minChunk, maxChunk = 1 << 12, shards.MaxChunk
-	// maxQueued is how many of a shard's obligations may wait in memory for another shard's older ones.
-	maxQueued = maxChunk
+	// A shard in this process gives all that it has, once that is leastLocalChunk. To wait for a long chunk would leave it to the next mark, or the cut.
+	leastLocalChunk = 1 << 10
+	// maxQueued is how many obligations may wait in memory, for another shard's older ones or for a mend. The shards have equal parts, of at least
+	// maxChunk. It holds two seconds of a rush, since a shard keeps only its newest at hand, and reads the others from their batches again.
+	maxQueued = 1 << 21
 	// laggingBlocks is how far a worker may be behind the log before peers are asked too.
 	laggingBlocks = 256
 	// chunkTimeout ends one try for a chunk.
@@ -146,8 +149,10 @@ func (c *collector) fetch(ctx context.Context, q shards.ChunkRequest, awaited ti
 	local := c.local()
 	if local && !c.rebuilding(q.Cycle) {
 		q.Wait = true
+		q.Count = leastLocalChunk
 		contribution, ready := c.shards.Contribution(ctx, q)
 		if ready {
+			q.Count = contribution.SoFar(q.From, maxChunk)
 			c.shards.ReadForCouncil(q, func(records machine.Records) { p, found = contribution.Chunk(records, q.From, q.Count) })
 		}
 		if ready && !found {

@@ -32,6 +32,8 @@ type gathering struct {
 	cycle    uint64
 	cutoff   lots.Moment
 	complete chan struct{}
+	// room is each shard's part of maxQueued.
+	room int
 	// begin has the tally take in what earlier cycles left open, in the background, and begun is closed when it has.
 	begin func()
 	begun chan struct{}
@@ -129,7 +131,7 @@ func (g *gatherer) follow(c *council.Council) *gathering {
 	next := &gathering{
 		cycle: c.Settled() + 1, cutoff: c.Cutoff(), tally: c.NewTally(), mandates: c.MandateLog().Taken(),
 		begun: make(chan struct{}), complete: make(chan struct{}), replaced: make(chan struct{}), added: make(chan struct{}),
-		stirred: make(chan struct{}, 1),
+		stirred: make(chan struct{}, 1), room: max(maxChunk, maxQueued/max(1, len(g.collectors))),
 	}
 	next.tally.Heed(c.Marks())
 	next.marks.Store(new(c.Marks()))
@@ -197,7 +199,7 @@ func (g *gathering) awaitRoom(ctx context.Context, shard int) (wanted bool) {
 		g.mu.Lock()
 		queued, added := g.tally.Queued(shard), g.added
 		g.mu.Unlock()
-		if queued < maxQueued {
+		if queued < g.room {
 			select {
 			case <-g.replaced:
 				return false
