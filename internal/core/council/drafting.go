@@ -47,7 +47,7 @@ func (t *Tally) goOn() {
 }
 
 // Unfitted returns how many obligations the tally has been given since the last mark that it has passed.
-func (t *Tally) Unfitted() int { return t.given() - t.drafting.fitted }
+func (t *Tally) Unfitted() int { return t.Given() - t.drafting.fitted }
 
 // Awaits returns the height of the first of some marks up to which the tally is not known to have all that a shard saved, or zero.
 func (t *Tally) Awaits(shard int, marks drafts.Marks) (height uint64) {
@@ -91,9 +91,10 @@ func (c *Council) nettingLimits() netting.Limits {
 }
 
 // WorthDrafting reports whether the tally has been given so many obligations that its book will be a large one.
-func (t *Tally) WorthDrafting() bool { return t.given() >= t.limits.Small }
+func (t *Tally) WorthDrafting() bool { return t.Given() >= t.limits.Small }
 
-func (t *Tally) given() int {
+// Given returns how many obligations the tally has been given, with those that are carried.
+func (t *Tally) Given() int {
 	given := t.carried.len()
 	for shard := range t.shards {
 		given += int(t.shards[shard].tallied) + t.shards[shard].queued

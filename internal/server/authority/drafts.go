@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -128,7 +129,8 @@ func (d *drafter) nudgeForMend(g *gathering) {
 }
 
 // serve keeps one tally told of the council's marks, and fits the draft at each.
-func (d *drafter) serve(ctx context.Context, g *gathering) {
+func (d *drafter) serve(ctx context.Context, g *gathering, tidy *tidier) {
+	defer tidy.plan(d.left(g.cycle), g.given.Load)()
 	for {
 		select {
 		case <-g.stirred:
@@ -166,10 +168,11 @@ func (d *drafter) serve(ctx context.Context, g *gathering) {
 
 // run serves each cycle's tally in turn.
 func (d *drafter) run(ctx context.Context) error {
+	tidy := &tidier{collect: runtime.GC}
 	for {
 		select {
 		case <-d.gatherer.begins:
-			d.serve(ctx, d.gatherer.current.Load())
+			d.serve(ctx, d.gatherer.current.Load(), tidy)
 		case <-ctx.Done():
 			return nil
 		}

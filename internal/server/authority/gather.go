@@ -51,6 +51,7 @@ type gathering struct {
 	// These are copies of what the tally says, for the clock, which must not wait for it.
 	large    atomic.Bool
 	drafted  atomic.Int32
+	given    atomic.Int64
 	unfitted atomic.Int64
 	stakes   atomic.Pointer[council.Stakes]
 	// wanted is the height up to which the clock needs the stakes, and informed says that the tally has once come so far.
@@ -247,6 +248,7 @@ func (g *gathering) change(give func(*council.Tally)) {
 	g.tally.Heed(*g.marks.Load())
 	drafted, _ := g.tally.LastDraft()
 	g.drafted.Store(int32(drafted))
+	g.given.Store(int64(g.tally.Given()))
 	g.unfitted.Store(int64(g.tally.Unfitted()))
 	g.large.Store(g.tally.WorthDrafting())
 	g.stakes.Store(new(g.tally.Stakes()))
