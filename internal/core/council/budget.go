@@ -40,7 +40,7 @@ func (n *Netting) charge(rules *cycleRules, r round, book netting.Book, fit nett
 	n.Budget += uint64(swept.budget)
 	n.Steps += uint64(fit.Steps)
 	n.Value = valueOf(book.Value().Add(swept.value), fit)
-	n.Excluded = uint64(len(netting.Unblamed(fit.Excluded)))
+	n.Excluded = uint64(len(book.Unblamed(fit.Excluded)))
 	n.FellBack = n.FellBack || fit.Unsearched || fit.Mended
 	spenders := slices.Concat(n.Spenders, fit.Spenders)
 	slices.Sort(spenders)

@@ -5,9 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sync/atomic"
 
-	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/council/outcome"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -47,23 +45,10 @@ type commitment struct {
 
 func (d *due) newCommitment(shortfalls []netting.Shortfall, carry carrying) *commitment {
 	c := &commitment{due: d, shortfalls: shortfalls, carry: carry, tries: d.triesUnder(carry), out: newPositionSet(d.rows.Len()), unusual: newPositionSet(d.rows.Len())}
-	parallel.Stretches(len(shortfalls), longStretch, func(start, end int) {
-		for i := start; i < end; {
-			var out, unusual uint64
-			word := shortfalls[i].Index >> 6
-			for ; i < end && shortfalls[i].Index>>6 == word; i++ {
-				bit := uint64(1) << (shortfalls[i].Index & 63)
-				out |= bit
-				if shortfalls[i].ShortfallAmount == 0 {
-					unusual |= bit
-				}
-			}
-			atomic.OrUint64(&c.out[word], out) // Two stretches may share a word.
-			if unusual != 0 {
-				atomic.OrUint64(&c.unusual[word], unusual)
-			}
-		}
-	})
+	d.book.MarkPositions(c.out, shortfalls)
+	for _, short := range d.book.Unblamed(shortfalls) {
+		c.unusual.add(short.Index)
+	}
 	for _, position := range d.struck {
 		c.out.add(int(position))
 		c.unusual.add(int(position))
@@ -81,6 +66,7 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 	withdrawBefore := c.withdrawals(c.history, s, c.carry, add)
 	anyWithdrawn := s.withdrawn.Last.Cycle != 0
 	isOld := s.cycle < c.cycle
+	isPlainOld := isOld && !anyWithdrawn && !c.dates.anyLeg
 	var whole ruling
 	for _, r := range s.runs {
 		for position, end := int(r.position), int(r.position+r.length); position < end; position++ {
@@ -89,6 +75,9 @@ func (c *commitment) list(s *strand, tree *outcome.Tree) {
 			}
 			if position == end {
 				break
+			}
+			if isPlainOld && c.out.has(position) && !c.unusual.has(position) && c.tries.carried[position]&lastTry == 0 {
+				continue // It is carried once more.
 			}
 			ref := s.refAt(r, position)
 			if anyWithdrawn {

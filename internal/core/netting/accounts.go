@@ -200,6 +200,16 @@ func (as *accounts) side(number uint32) int {
 	return delivery
 }
 
+// warmSlots reads the first slots of some securities accounts, so that they come into the cache together. Its result means nothing.
+//
+//go:noinline
+func (as *accounts) warmSlots(names []protocol.Account) (sum uint32) {
+	for _, name := range names {
+		sum += as.assets[name.Asset()].guess(name.Member())
+	}
+	return sum
+}
+
 // numberOf returns the number of an account that exists.
 func (as *accounts) numberOf(a protocol.Account) uint32 {
 	if a.Asset() == protocol.Cash {

@@ -3,6 +3,7 @@ package netting
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/protocol"
@@ -24,6 +25,9 @@ type shortfallList struct {
 	ranks []int
 	// sellers is nil, or has for each the number of the seller's securities account. To look one up takes three cache misses in a row.
 	sellers []uint32
+	// out has their positions, and unblamed counts those in which no account lacked anything.
+	out      bitmap
+	unblamed int
 }
 
 // inStripe returns the part of the list that is in one stripe.
@@ -41,22 +45,24 @@ func (l *shortfallList) inStripe(stripe int) ([]Shortfall, []uint32) {
 // listShortfalls is blame, and counts no steps. It copies from an old list each shortfall whose account is not stale, and uses the memory of a
 // spare one. No two calls of explain that run at once share a word of a bitmap of positions.
 func (f *fitting) listShortfalls(old, spare shortfallList, stale bitmap, explain func(position uint32, o *Obligation, seller uint32) protocol.Leg) shortfallList {
-	list := shortfallList{ranks: f.out.ranks(f.struck), lost: old.lost}
+	list := shortfallList{ranks: f.out.ranks(f.struck), lost: old.lost, out: make(bitmap, len(f.out))}
 	count := list.ranks[len(list.ranks)-1]
 	list.shortfalls = slices.Grow(spare.shortfalls[:0], count)[:count]
 	if spare.sellers != nil {
 		list.sellers = slices.Grow(spare.sellers[:0], count)[:count]
 	}
-	changes := make([]Sum, f.out.stripes())
+	changes, unblamed := make([]Sum, f.out.stripes()), make([]int, f.out.stripes())
 	parallel.GuardedEach(len(changes), func(stripe int) {
-		b := blamer{fitting: f, explain: explain}
+		b := blamer{fitting: f, explain: explain, stale: stale}
 		b.shortfalls, b.sellers = list.inStripe(stripe)
-		before, sellers := old.inStripe(stripe)
-		b.take(stripe, before, sellers, stale)
+		b.old, b.oldSellers = old.inStripe(stripe)
+		b.take(stripe, old.out, list.out)
 		changes[stripe] = b.change
+		unblamed[stripe] = b.unblamed
 	})
-	for _, change := range changes {
+	for stripe, change := range changes {
 		list.lost = list.lost.Add(change)
+		list.unblamed += unblamed[stripe]
 	}
 	return list
 }
@@ -65,47 +71,81 @@ func (f *fitting) listShortfalls(old, spare shortfallList, stale bitmap, explain
 type blamer struct {
 	*fitting
 	explain    func(position uint32, o *Obligation, seller uint32) protocol.Leg
+	stale      bitmap
 	shortfalls []Shortfall
 	sellers    []uint32
+	filled     int
+	// These are the rest of the stripe's part of the old list.
+	old        []Shortfall
+	oldSellers []uint32
 	// pending has the indexes of a few that are yet to be explained, and change is what the stripe has gained in cash.
-	pending [overlap]int
-	count   int
-	change  Sum
+	pending  [overlap]int
+	count    int
+	change   Sum
+	unblamed int
 }
 
-// take goes through a stripe, beside its part of the old list.
-func (b *blamer) take(stripe int, old []Shortfall, oldSellers []uint32, stale bitmap) {
-	at, next := 0, 0
-	for w := stripe * stripeWords; w < min(len(b.out), (stripe+1)*stripeWords); w++ {
-		for word := b.out[w] &^ b.struck[w]; word != 0; word &= word - 1 {
-			position := w*64 + bits.TrailingZeros64(word)
-			for ; next < len(old) && old[next].Index < position; next++ {
-				b.change = b.change.Plus(-b.Terms(old[next].Index).Cash)
-			}
-			if next == len(old) || old[next].Index != position {
-				b.shortfalls[at].Index = position
-				b.sellers[at] = 0
-				b.postpone(at)
-				at++
-				continue
-			}
-			short, number := &old[next], oldSellers[next]
-			b.shortfalls[at] = *short
-			b.sellers[at] = number
-			if short.Account.Asset() == protocol.Cash {
-				number = uint32(short.Account.Member())
-			}
-			if short.ShortfallAmount == 0 || stale.has(number) {
-				b.postpone(at)
-			}
-			at++
-			next++
+// take goes through a stripe, beside the positions of the old list, and writes those of the new one.
+func (b *blamer) take(stripe int, before, now bitmap) {
+	const longestRun = 256 // It is still in the cache when it has been copied.
+	run := 0
+	for w := stripe * stripeWords; w < min(len(now), (stripe+1)*stripeWords); w++ {
+		word, old := b.out[w]&^b.struck[w], uint64(0)
+		if w < len(before) {
+			old = before[w]
+		}
+		now[w] = word
+		for changed := word ^ old; changed != 0; changed &= changed - 1 {
+			bit := changed & -changed
+			b.repeat(run + bits.OnesCount64(old&(bit-1)))
+			run = 0
+			old &^= bit | (bit - 1)
+			b.flip(w*64+bits.TrailingZeros64(bit), word&bit != 0)
+		}
+		run += bits.OnesCount64(old)
+		if run >= longestRun {
+			b.repeat(run)
+			run = 0
 		}
 	}
-	for _, short := range old[next:] {
-		b.change = b.change.Plus(-b.Terms(short.Index).Cash)
-	}
+	b.repeat(run)
 	b.explainPending()
+}
+
+// repeat copies the next shortfalls of the old list, and has those explained again whose accounts are stale.
+func (b *blamer) repeat(count int) {
+	if count == 0 {
+		return
+	}
+	old, sellers, stale := b.old[:count], b.oldSellers[:count], b.stale
+	copy(b.shortfalls[b.filled:], old)
+	copy(b.sellers[b.filled:], sellers)
+	for i, number := range sellers {
+		short := &old[i]
+		if short.Account.Asset() == protocol.Cash {
+			number = uint32(short.Account.Member())
+		}
+		if short.ShortfallAmount == 0 || stale.has(number) {
+			b.postpone(b.filled + i)
+		}
+	}
+	b.filled += count
+	b.old = b.old[count:]
+	b.oldSellers = b.oldSellers[count:]
+}
+
+// flip lists a new failure, or passes over the old list's next.
+func (b *blamer) flip(position int, fails bool) {
+	if !fails {
+		b.change = b.change.Plus(-b.Terms(position).Cash)
+		b.old = b.old[1:]
+		b.oldSellers = b.oldSellers[1:]
+		return
+	}
+	b.shortfalls[b.filled].Index = position
+	b.sellers[b.filled] = 0
+	b.postpone(b.filled)
+	b.filled++
 }
 
 func (b *blamer) postpone(index int) {
@@ -134,6 +174,9 @@ func (b *blamer) explainPending() {
 		short := b.explain(positions[i], &terms[i], sellers[i])
 		b.shortfalls[index].Account = short.Account
 		b.shortfalls[index].ShortfallAmount = short.Amount
+		if short.Amount == 0 {
+			b.unblamed++
+		}
 	}
 	b.count = 0
 }
@@ -144,6 +187,15 @@ func (f *fitting) readSellers(positions []uint32, terms *[overlap]Obligation, se
 	for i, position := range positions {
 		f.unpack(f.at(position), &terms[i])
 	}
+	var unknown [overlap]protocol.Account
+	count := 0
+	for i, seller := range sellers {
+		if seller == 0 {
+			unknown[count] = protocol.AccountOf(terms[i].Seller, terms[i].Security)
+			count++
+		}
+	}
+	f.warmSlots(unknown[:count])
 	for i, seller := range sellers {
 		if seller == 0 {
 			sellers[i] = f.assets[terms[i].Security].number(terms[i].Seller)
@@ -169,8 +221,21 @@ func (f *fitting) lackingAccount(o *Obligation, seller uint32) protocol.Leg {
 	return protocol.Leg{}
 }
 
-// Unblamed returns those of some shortfalls in which no account lacked anything. There are seldom any, among millions.
-func Unblamed(shortfalls []Shortfall) []Shortfall {
+// repairedList returns the list of the repair at the cut, if some shortfalls are those. To read millions again would take a tenth of a cut's time.
+func (b Book) repairedList(shortfalls []Shortfall) *shortfallList {
+	if t := b.tally; t != nil && t.lastBlame != nil {
+		if own := t.lastBlame.shortfalls; len(own) == len(shortfalls) && len(own) > 0 && &own[0] == &shortfalls[0] {
+			return t.lastBlame
+		}
+	}
+	return nil
+}
+
+// Unblamed returns those of a fit's shortfalls in which no account lacked anything. There are seldom any, among millions.
+func (b Book) Unblamed(shortfalls []Shortfall) []Shortfall {
+	if list := b.repairedList(shortfalls); list != nil && list.unblamed == 0 {
+		return nil
+	}
 	const stretch = 1 << 16
 	parts := make([][]Shortfall, len(shortfalls)/stretch+1)
 	parallel.Stretches(len(shortfalls), stretch, func(start, end int) {
@@ -181,4 +246,22 @@ func Unblamed(shortfalls []Shortfall) []Shortfall {
 		}
 	})
 	return parallel.Concat(parts)
+}
+
+// MarkPositions sets the bit of each of a fit's shortfalls, in a set that is empty and has a bit for every position. The lowest bit of a word comes first.
+func (b Book) MarkPositions(set []uint64, shortfalls []Shortfall) {
+	if list := b.repairedList(shortfalls); list != nil {
+		copy(set, list.out)
+		return
+	}
+	parallel.Stretches(len(shortfalls), 1<<16, func(start, end int) {
+		for i := start; i < end; {
+			var marks uint64
+			word := shortfalls[i].Index >> 6
+			for ; i < end && shortfalls[i].Index>>6 == word; i++ {
+				marks |= 1 << (shortfalls[i].Index & 63)
+			}
+			atomic.OrUint64(&set[word], marks) // Two stretches may share a word.
+		}
+	})
 }

@@ -121,7 +121,7 @@ func (t *Tally) redraft(struck []uint32, request Request, members int, described
 		}
 		request.heedStop()
 		if described || t.draft.gaveUp {
-			fit = t.draft.describe()
+			fit, _ = t.draft.describe()
 		} else {
 			t.draft.keepLists()
 		}
@@ -158,7 +158,10 @@ func (b largeBook) fitFromDraft(request Request) Fit {
 		// The exclusions need the memory of what only a further repair would use.
 		d.waitingRoom = &waitingRoom{fitting: d.fitting}
 		d.failures = failures{}
-		return d.describe()
+		fit, blamed := d.describe()
+		blamed.sellers = nil
+		b.lastBlame = &blamed
+		return fit
 	})
 	*d = draft{} // Only its numbering is still in use.
 	if afresh {
@@ -337,14 +340,27 @@ func (r *waitingRoom) peelWhole(short []shortAccount) {
 func (r *waitingRoom) widen(short []shortAccount) {
 	parts := make([][]uint32, len(short)/overlap+1)
 	parallel.GuardedStretches(len(short), overlap, func(start, end int) {
-		var positions []uint32
-		for _, a := range short[start:end] {
-			next := r.standings[a.number].next
-			for looked := 0; next != 0 && looked < marginDebits; looked++ {
-				if !r.out.has(next - 1) {
-					positions = append(positions, next-1)
+		// The chains are followed in step, so that their cache misses overlap.
+		var next [overlap]link
+		var debits [overlap][marginDebits]link
+		some := short[start:end]
+		for i, a := range some {
+			next[i] = r.standings[a.number].next
+		}
+		for looked := range marginDebits {
+			for i, a := range some {
+				if debit := next[i]; debit != 0 {
+					debits[i][looked] = debit
+					next[i] = r.at(debit - 1).older[r.side(a.number)]
 				}
-				next = r.at(next - 1).older[r.side(a.number)]
+			}
+		}
+		var positions []uint32
+		for i := range some {
+			for _, debit := range &debits[i] {
+				if debit != 0 && !r.out.has(debit-1) {
+					positions = append(positions, debit-1)
+				}
 			}
 		}
 		parts[start/overlap] = positions
@@ -372,8 +388,8 @@ func (r *waitingRoom) eachEntry(positions []uint32, visit func(*entry)) {
 	for block := range slices.Chunk(positions, blockLength) {
 		r.heedStop()
 		parallel.GuardedStretches(len(block), partLength, func(start, end int) {
-			for i := start; i < end; i++ {
-				r.load(block[i], &entries[i])
+			for i := start; i < end; i += overlap {
+				r.loadAll(block[i:min(i+overlap, end)], entries[i:])
 			}
 		})
 		r.visitAll(entries[:len(block)], visit)

@@ -50,7 +50,7 @@ func (b Book) putBackTheForgotten(fit Fit, funds Funds) Fit {
 		_, sellerSpent := slices.BinarySearch(fit.Spenders, o.Seller)
 		return buyerSpent && sellerSpent
 	}
-	if !slices.ContainsFunc(Unblamed(fit.Excluded), func(short Shortfall) bool { return !excused(short) }) {
+	if !slices.ContainsFunc(b.Unblamed(fit.Excluded), func(short Shortfall) bool { return !excused(short) }) {
 		return fit
 	}
 	r := newRevision(b, fit, funds, nil)

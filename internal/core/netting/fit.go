@@ -240,6 +240,23 @@ func (f *fitting) load(position uint32, e *entry) {
 	f.resolve(position, &o, e)
 }
 
+// loadAll is load for a few. It makes short passes, so that the processor can wait for many cache misses at once.
+func (f *fitting) loadAll(positions []uint32, entries []entry) {
+	var terms [overlap]Obligation
+	var names [2 * overlap]protocol.Account
+	for i, position := range positions {
+		f.unpack(f.at(position), &terms[i])
+	}
+	for i := range positions {
+		names[2*i] = protocol.AccountOf(terms[i].Seller, terms[i].Security)
+		names[2*i+1] = protocol.AccountOf(terms[i].Buyer, terms[i].Security)
+	}
+	f.warmSlots(names[:2*len(positions)])
+	for i, position := range positions {
+		f.resolve(position, &terms[i], &entries[i])
+	}
+}
+
 func (f *fitting) resolve(position uint32, o *Obligation, e *entry) {
 	security := &f.assets[o.Security]
 	e.position = position

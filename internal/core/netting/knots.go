@@ -223,9 +223,21 @@ func (f *fitting) heldIfKnot(id protocol.Asset) (held []int64, size measure) {
 	security := &f.assets[id]
 	held = make([]int64, len(security.accounts))
 	var g unwind.Gauge
+	funds, at := f.Funds.in(id), 0
 	for index := range security.accounts {
 		a := &security.accounts[index]
-		held[index] = min(a.outflow.Capped(), f.Funds.Of(protocol.AccountOf(a.member, id)))
+		if a.outflow == (Sum{}) {
+			continue
+		}
+		name := protocol.AccountOf(a.member, id)
+		if at > 0 && funds[at-1].Account >= name { // Only the late accounts are out of order.
+			at, _ = protocol.FindLeg(funds, name)
+		}
+		var found bool
+		at, found = findLeg(funds, at, name)
+		if found {
+			held[index] = min(a.outflow.Capped(), funds[at].Amount)
+		}
 		g.Add(held[index], a.outflow.Capped(), a.net.Capped())
 	}
 	if !g.IsKnot(f.tied[id]) {

@@ -184,6 +184,7 @@ func (b Book) choose(request Request) (fit Fit) {
 		fit = b.large.fitFromDraft(request)
 	default:
 		b.large.repaired = nil // No later attempt asks for it.
+		b.large.lastBlame = nil
 		fit = b.large.fit(request)
 	}
 	return fit

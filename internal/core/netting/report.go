@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/sorted"
@@ -25,10 +26,10 @@ type report struct {
 	wanted             list[protocol.Account]
 }
 
-// describe returns the draft as a fit.
-func (d *draft) describe() Fit {
+// describe returns the draft as a fit, and the list that has the fit's exclusions.
+func (d *draft) describe() (Fit, shortfallList) {
 	if d.gaveUp {
-		return Fit{Unsearched: true, Panic: d.panics}
+		return Fit{Unsearched: true, Panic: d.panics}, shortfallList{}
 	}
 	fit := Fit{LeastLost: greaterLack([][2]Sum{d.lacks}), Panic: d.panics}
 	blamed := d.blameAgain()
@@ -45,7 +46,7 @@ func (d *draft) describe() Fit {
 			fit.Spenders = append(fit.Spenders, protocol.Member(member))
 		}
 	}
-	return fit
+	return fit, blamed
 }
 
 // keepLists takes the place of describe after a mend. It leaves the cut only the accounts that move later.
@@ -154,24 +155,86 @@ func (d *draft) listMoved() {
 	})
 	// Only the late accounts are out of order.
 	early, _ := slices.BinarySearch(numbers, uint32(d.sorted))
-	byName := func(a, b correction) int { return cmp.Compare(a.name, b.name) }
-	corrections = sortedAfter(corrections, early, byName)
+	corrections = d.sortLate(corrections, early)
 
-	ofLeg, itself := func(l protocol.Leg) protocol.Account { return l.Account }, func(a protocol.Account) protocol.Account { return a }
-	d.moves.correct(corrections, ofLeg, func(c *correction) (protocol.Leg, bool) {
+	d.moves.correct(corrections, findLeg, func(c *correction) (protocol.Leg, bool) {
 		return protocol.Leg{Account: c.name, Amount: c.leg}, c.leg != 0
 	})
-	d.wanted.correct(corrections, itself, func(c *correction) (protocol.Account, bool) { return c.name, c.wanting })
+	d.wanted.correct(corrections, findAccount, func(c *correction) (protocol.Account, bool) { return c.name, c.wanting })
 }
 
-// sortedAfter sorts distinct items, of which the first so many are in order. A rush opens accounts by the hundred thousand, so it uses all cores.
-func sortedAfter[T any](items []T, ordered int, compare func(a, b T) int) []T {
-	parts := slices.Collect(slices.Chunk(items[ordered:], 1<<13))
-	parallel.GuardedEach(len(parts), func(i int) { slices.SortFunc(parts[i], compare) })
-	if len(parts) == 0 {
-		return items
+// sortLate sorts corrections, of which the first so many are in order. A rush opens accounts by the hundred thousand, so each section sorts its own.
+func (d *draft) sortLate(corrections []correction, ordered int) []correction {
+	early, late := corrections[:ordered], corrections[ordered:]
+	if len(late) == 0 {
+		return early
 	}
-	return sorted.Overlay(items[:ordered], sorted.OverlayAll(parts, compare), compare)
+	// Each repair numbers its late accounts in the order of their assets, so a section's corrections are in a few runs.
+	runs, starts := make([][][]correction, len(d.sections)-1), make([]int, len(d.sections))
+	for len(late) > 0 {
+		section := sort.Search(len(runs), func(s int) bool { return d.sections[s+1] > late[0].name.Asset() })
+		first, end, count := d.sections[section], d.sections[section+1], 1
+		for count < len(late) && late[count].name.Asset() >= first && late[count].name.Asset() < end {
+			count++
+		}
+		runs[section] = append(runs[section], late[:count])
+		starts[section+1] += count
+		late = late[count:]
+	}
+	for section := range runs {
+		starts[section+1] += starts[section]
+	}
+	earlyBefore := func(section int) int {
+		return sort.Search(len(early), func(i int) bool { return early[i].name.Asset() >= d.sections[section] })
+	}
+	merged := make([]correction, len(corrections))
+	parallel.GuardedEach(len(runs), func(section int) {
+		first, end := earlyBefore(section), earlyBefore(section+1)
+		into, own := merged[first+starts[section]:end+starts[section+1]], early[first:end]
+		// The late ones begin at the end, and are read before the merge writes there.
+		others := into[len(own):len(own)]
+		for _, run := range runs[section] {
+			others = append(others, run...)
+		}
+		slices.SortFunc(others, func(a, b correction) int { return cmp.Compare(a.name, b.name) })
+		for at := 0; len(own) > 0; at++ {
+			if len(others) > 0 && others[0].name < own[0].name {
+				into[at] = others[0]
+				others = others[1:]
+			} else {
+				into[at] = own[0]
+				own = own[1:]
+			}
+		}
+	})
+	return merged
+}
+
+// nearItems is how far a search of a sorted list goes item by item, before it gallops. Most of a repair's corrections are that close to each other.
+const nearItems = 64
+
+// findLeg returns where an account is among sorted legs, or would be, and whether it is there. It looks from an index on.
+func findLeg(legs []protocol.Leg, from int, name protocol.Account) (at int, found bool) {
+	near := min(len(legs), from+nearItems)
+	for at = from; at < near && legs[at].Account < name; {
+		at++
+	}
+	if at == near {
+		at = sorted.Gallop(at, len(legs), func(i int) bool { return legs[i].Account >= name })
+	}
+	return at, at < len(legs) && legs[at].Account == name
+}
+
+// findAccount is the same for a list of accounts.
+func findAccount(accounts []protocol.Account, from int, name protocol.Account) (at int, found bool) {
+	near := min(len(accounts), from+nearItems)
+	for at = from; at < near && accounts[at] < name; {
+		at++
+	}
+	if at == near {
+		at = sorted.Gallop(at, len(accounts), func(i int) bool { return accounts[i] >= name })
+	}
+	return at, at < len(accounts) && accounts[at] == name
 }
 
 // A correction is what the lists should say of one account.
@@ -205,21 +268,17 @@ func reserved[T any](spare []T, length int) []T {
 }
 
 // correct replaces or removes the item of each account that some sorted corrections name.
-func (l *list[T]) correct(corrections []correction, nameOf func(T) protocol.Account, itemOf func(*correction) (T, bool)) {
+func (l *list[T]) correct(corrections []correction, find func([]T, int, protocol.Account) (int, bool), itemOf func(*correction) (T, bool)) {
 	old, parts := l.items, len(corrections)/surveyAccounts+1
-	seek := func(from int, name protocol.Account) int {
-		return sorted.Gallop(from, len(old), func(i int) bool { return nameOf(old[i]) >= name })
-	}
 	// Each part first counts what it will write, and finds where each of its corrections belongs.
-	places, starts := make([]int, len(corrections)+1), make([]int, parts+1)
-	places[len(corrections)] = len(old)
-	replaces := func(i int) bool { return places[i] < len(old) && nameOf(old[places[i]]) == corrections[i].name }
+	places, replaces, starts := make([]uint32, len(corrections)+1), make([]bool, len(corrections)), make([]int, parts+1)
+	places[len(corrections)] = uint32(len(old))
 	parallel.GuardedStretches(len(corrections), surveyAccounts, func(start, end int) {
 		at, growth := 0, 0
 		for i := start; i < end; i++ {
-			at = seek(at, corrections[i].name)
-			places[i] = at
-			if replaces(i) {
+			at, replaces[i] = find(old, at, corrections[i].name)
+			places[i] = uint32(at)
+			if replaces[i] {
 				growth--
 			}
 			if _, listed := itemOf(&corrections[i]); listed {
@@ -234,14 +293,14 @@ func (l *list[T]) correct(corrections []correction, nameOf func(T) protocol.Acco
 	items := slices.Grow(l.spare[:0], len(old)+starts[parts])[:len(old)+starts[parts]]
 	copy(items, old[:places[0]])
 	parallel.GuardedStretches(len(corrections), surveyAccounts, func(start, end int) {
-		at := places[start] + starts[start/surveyAccounts]
+		at := int(places[start]) + starts[start/surveyAccounts]
 		for i := start; i < end; i++ {
 			if item, listed := itemOf(&corrections[i]); listed {
 				items[at] = item
 				at++
 			}
 			unchanged := old[places[i]:places[i+1]]
-			if replaces(i) {
+			if replaces[i] {
 				unchanged = unchanged[1:]
 			}
 			at += copy(items[at:], unchanged)

@@ -2,7 +2,6 @@ package netting
 
 import (
 	"math/bits"
-	"slices"
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/parallel"
@@ -73,15 +72,15 @@ type rows struct {
 
 type wideAmounts struct{ quantity, cash int64 }
 
-func (r *rows) pack(o *Obligation) row {
+func (r *rows) pack(o *Obligation) (parties, amounts uint64) {
 	buyer := uint64(o.Buyer)
 	seller := uint64(o.Seller)
 	security := uint64(o.Security)
 	if (buyer|seller)>>memberBits|security>>securityBits|uint64(o.Quantity)>>quantityBits|uint64(o.Cash)>>cashBits == 0 {
-		return row{parties: (security<<memberBits|buyer)<<memberBits | seller, amounts: uint64(o.Quantity)<<cashBits | uint64(o.Cash)}
+		return (security<<memberBits|buyer)<<memberBits | seller, uint64(o.Quantity)<<cashBits | uint64(o.Cash)
 	}
 	index := r.wide.push(wideAmounts{quantity: o.Quantity, cash: o.Cash})
-	return row{parties: buyer<<32 | seller, amounts: wideFlag | uint64(index)<<32 | security}
+	return buyer<<32 | seller, wideFlag | uint64(index)<<32 | security
 }
 
 func (r *rows) unpack(packed *row, o *Obligation) {
@@ -142,9 +141,17 @@ func (b bitmap) inStripe(list []uint32, stripe int, except bitmap) []uint32 {
 
 // without lists, in order, the numbers that are in this set and not in another.
 func (b bitmap) without(except bitmap) []uint32 {
-	parts := make([][]uint32, b.stripes())
-	parallel.GuardedEach(len(parts), func(stripe int) { parts[stripe] = b.inStripe(nil, stripe, except) })
-	return slices.Concat(parts...)
+	ranks := b.ranks(except)
+	if ranks[len(ranks)-1] == 0 {
+		return nil
+	}
+	list := make([]uint32, ranks[len(ranks)-1])
+	parallel.GuardedEach(b.stripes(), func(stripe int) {
+		if first := ranks[stripe]; first < ranks[stripe+1] {
+			b.inStripe(list[first:first], stripe, except)
+		}
+	})
+	return list
 }
 
 func (b bitmap) count() (numbers int) {
@@ -159,10 +166,20 @@ func (b bitmap) list() []uint32 { return b.without(make(bitmap, len(b))) }
 // ranks returns, for each stripe and for the end, how many numbers before it are in this set and not in another.
 func (b bitmap) ranks(except bitmap) []int {
 	ranks := make([]int, b.stripes()+1)
-	count := 0
-	for w, word := range b {
-		count += bits.OnesCount64(word &^ except[w])
-		ranks[w/stripeWords+1] = count
+	parallel.GuardedStretches(b.stripes(), countedStripes, func(start, end int) {
+		for stripe := start; stripe < end; stripe++ {
+			count := 0
+			for w := stripe * stripeWords; w < min(len(b), (stripe+1)*stripeWords); w++ {
+				count += bits.OnesCount64(b[w] &^ except[w])
+			}
+			ranks[stripe+1] = count
+		}
+	})
+	for stripe := range b.stripes() {
+		ranks[stripe+1] += ranks[stripe]
 	}
 	return ranks
 }
+
+// countedStripes is how many stripes are worth waking a core for, to count them.
+const countedStripes = 64

@@ -3,6 +3,8 @@ package netting
 import (
 	"maps"
 	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
 )
 
 // A draft makes the exchanges of exchange.go. But it looks at an account again only if that has changed, or if a level that forbade one of its exchanges has risen far enough.
@@ -79,7 +81,7 @@ func (w *watchers) watchFor(o obstacle) {
 
 // followUp wakes the waiters of the accounts that were touched, and lists the queues in which an exchange may have become possible.
 func (d *draft) followUp() {
-	for _, number := range d.touched.list {
+	for _, number := range d.touchedWhere(d.mayWake) {
 		d.noteCredit(number)
 	}
 	d.wake()
@@ -87,6 +89,8 @@ func (d *draft) followUp() {
 	for _, number := range d.touched.list {
 		d.touched.has.remove(number)
 		d.moved.add(number)
+	}
+	for _, number := range d.touchedWhere(d.mayAllowExchange) {
 		if index := d.standings[number].queue; index != 0 {
 			d.noteChange(index)
 		}
@@ -101,6 +105,32 @@ func (d *draft) followUp() {
 		}
 	}
 	d.touched.list = d.touched.list[:0]
+}
+
+// touchedWhere lists, in their order, the touched accounts that pass a test. Most do not, and the cores share the cache misses of finding that out.
+func (d *draft) touchedWhere(passes func(number uint32) bool) []uint32 {
+	const partLength = 1 << 12
+	parts := make([][]uint32, len(d.touched.list)/partLength+1)
+	parallel.GuardedStretches(len(d.touched.list), partLength, func(start, end int) {
+		var part []uint32
+		for _, number := range d.touched.list[start:end] {
+			if passes(number) {
+				part = append(part, number)
+			}
+		}
+		parts[start/partLength] = part
+	})
+	return slices.Concat(parts...)
+}
+
+func (d *draft) mayWake(number uint32) bool {
+	index := d.standings[number].queue
+	return index != 0 && d.has(number, d.queues.at(index).least)
+}
+
+func (d *draft) mayAllowExchange(number uint32) bool {
+	index := d.standings[number].queue
+	return index != 0 && !d.queues.at(index).changed || d.watches[number].latest != 0
 }
 
 // exchangeWhereChanged is exchange for a draft, within the same steps.
