@@ -117,7 +117,8 @@ func (b *blamer) repeat(count int) {
 	if count == 0 {
 		return
 	}
-	old, sellers, stale := b.old[:count], b.oldSellers[:count], b.stale
+	old, sellers := b.old[:count], b.oldSellers[:count]
+	stale := b.stale
 	copy(b.shortfalls[b.filled:], old)
 	copy(b.sellers[b.filled:], sellers)
 	for i, number := range sellers {

@@ -173,7 +173,8 @@ func (d *draft) sortLate(corrections []correction, ordered int) []correction {
 	runs, starts := make([][][]correction, len(d.sections)-1), make([]int, len(d.sections))
 	for len(late) > 0 {
 		section := sort.Search(len(runs), func(s int) bool { return d.sections[s+1] > late[0].name.Asset() })
-		first, end, count := d.sections[section], d.sections[section+1], 1
+		first, end := d.sections[section], d.sections[section+1]
+		count := 1
 		for count < len(late) && late[count].name.Asset() >= first && late[count].name.Asset() < end {
 			count++
 		}
@@ -271,7 +272,8 @@ func reserved[T any](spare []T, length int) []T {
 func (l *list[T]) correct(corrections []correction, find func([]T, int, protocol.Account) (int, bool), itemOf func(*correction) (T, bool)) {
 	old, parts := l.items, len(corrections)/surveyAccounts+1
 	// Each part first counts what it will write, and finds where each of its corrections belongs.
-	places, replaces, starts := make([]uint32, len(corrections)+1), make([]bool, len(corrections)), make([]int, parts+1)
+	places, replaces := make([]uint32, len(corrections)+1), make([]bool, len(corrections))
+	starts := make([]int, parts+1)
 	places[len(corrections)] = uint32(len(old))
 	parallel.GuardedStretches(len(corrections), surveyAccounts, func(start, end int) {
 		at, growth := 0, 0
