@@ -78,6 +78,7 @@ type Client struct {
 	// spread says that, by the last answer to Submit, too many rows are coming for all clients to use one authority.
 	spread   atomic.Bool
 	spacings spacings
+	laggards laggards
 	// Kinds of call that take different times each learn their own.
 	submitPace, reservePace, mandatePace, sealPace, recordPace, transactionPace, readPace, pagePace, fundingPace pace
 	// longPage is the bytes from which a page of outcomes is worth asking for the next before it is agreed on.

@@ -198,10 +198,11 @@ func (n *node) standing(now time.Time, mayProbe bool) int {
 // ranked returns the group's nodes in the order in which to ask them. The
 // healthy ones take turns at the front.
 func (c *Client) ranked(g protocol.Group) []*node {
-	return rank(c.seats(g), uint64(c.turns[g].Add(1)))
+	return rank(c.seats(g), uint64(c.turns[g].Add(1)), nil)
 }
 
-func rank(nodes []*node, turns uint64) []*node {
+// rank orders nodes by their standing. Laggards is nil unless they are asked about a shard.
+func rank(nodes []*node, turns uint64, laggards *laggards) []*node {
 	var byStanding [disgraced + 1][]*node
 	now := time.Now()
 	for _, n := range nodes {
@@ -217,7 +218,11 @@ func rank(nodes []*node, turns uint64) []*node {
 	if len(good) > 0 {
 		turn = int(turns % uint64(len(good)))
 	}
-	return slices.Concat(byStanding[dueForProbe], good[turn:], good[:turn], byStanding[passedOver], byStanding[failing], byStanding[disgraced])
+	good = slices.Concat(good[turn:], good[:turn])
+	if laggards != nil { // This comes after the turn, so that clients still agree on the other shards' origins.
+		good = laggards.putBack(good, now)
+	}
+	return slices.Concat(byStanding[dueForProbe], good, byStanding[passedOver], byStanding[failing], byStanding[disgraced])
 }
 
 // A pace is a moving average of how long one kind of call takes.

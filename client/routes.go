@@ -137,9 +137,9 @@ func (c *Client) rankedFor(shard int, write, gather bool) []*node {
 		holders[i] = c.holder(protocol.Council.Node(i), shard)
 	}
 	if write && (c.Network().Shards > 1 || !c.spread.Load() || gather) {
-		return rank(holders, uint64(shard)+uint64(time.Now().UnixMilli()/originTurn.Milliseconds()))
+		return rank(holders, uint64(shard)+uint64(time.Now().UnixMilli()/originTurn.Milliseconds()), &c.laggards)
 	}
-	return rank(holders, uint64(c.turns[protocol.Council].Add(1)))
+	return rank(holders, uint64(c.turns[protocol.Council].Add(1)), &c.laggards)
 }
 
 // byShard runs call over parts of the rows that each fit one call and one shard, a few

@@ -132,7 +132,10 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, c *cargo, t *try) ([
 	request := &pb.SubmitRequest{Pass: authToken, RangePaths: true, OnlyIfPrompt: t.onlyIfPrompt}
 	request.BacklogRows, request.BacklogMs = h.outbox.backlog()
 	unload := c.load(h.client.Network(), request)
+	began := time.Now()
+	h.client.laggards.begin(n.id, began)
 	response, err := n.clearing.Submit(ctx, request)
+	h.client.laggards.end(n.id, began, len(response.GetAttestations()) > 0, time.Now())
 	unload()
 	if err != nil {
 		return nil, err

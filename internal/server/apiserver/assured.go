@@ -16,6 +16,12 @@ const (
 	// However small its window, an authority takes the load that it can answer in its target time, at the rate of the best of its last provenSeconds.
 	// The window finds the same in a lasting overload, so that builds no backlog.
 	provenSeconds = 8
+	// In a rush every stage is slower, and with an authority away so is the log. Calls then need longer than the target, and a window that is sized for
+	// the target would leave cores idle. So venues' rows get rushDepth times as long, until answers have been slow for rushLasts. What lasts longer is a flood.
+	rushDepth = 2
+	rushLasts = 10 * time.Second
+	// onsetLasts is how much of that time they keep their assured rows. By then the authority has shown what it can answer.
+	onsetLasts = 2 * time.Second
 )
 
 // An answeredLoad has the load that was answered in each of the last seconds.
@@ -59,10 +65,31 @@ func (q *fairQueue) count(c *queuedCall, sign int) {
 	}
 }
 
-// provenLoad returns the load below which calls begin although the window is full.
+// strainedFor returns for how long the authority has counted as overloaded, or zero if it does not.
+func (q *fairQueue) strainedFor(now time.Time) time.Duration {
+	if !now.Before(q.strainedUntil) {
+		return 0
+	}
+	return now.Sub(q.strainedSince)
+}
+
+// provenLoad returns the load below which calls begin although the window is full. Only venues' rows can make up what it gains in a rush.
 func (q *fairQueue) provenLoad(now time.Time) int {
 	if q.assured == 0 {
 		return 0
 	}
-	return min(q.assured, int(q.target().Seconds()*float64(q.answered.bestRate(now))))
+	inTarget := int(q.target().Seconds() * float64(q.answered.bestRate(now)))
+	proven := min(q.assured, inTarget)
+	if q.strainedFor(now) < rushLasts {
+		proven = min(proven+q.ofVenues, rushDepth*inTarget)
+	}
+	return proven
+}
+
+// slowFrom returns how long a call must take to show that this authority is slow.
+func (q *fairQueue) slowFrom(now time.Time) time.Duration {
+	if q.assured > 0 && q.strainedFor(now) < rushLasts && 2*q.ofVenues > q.inProgress {
+		return (1 + rushDepth) * q.target()
+	}
+	return 2 * q.target()
 }

@@ -9,7 +9,7 @@ import (
 // These are for the room of Submit.
 const (
 	// A process has at most maxWindow rows in progress for each core that its callers share, up to so many cores, whatever its window has grown to.
-	maxWindow, windowCores = 32 << 10, 4
+	maxWindow, windowCores = 32 << 10, 8
 	// The window starts at firstWindow, so that the first burst after a restart is under a second of a small group's work.
 	firstWindow = 4 << 10
 	minWindow   = 512

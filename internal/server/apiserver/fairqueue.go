@@ -51,13 +51,13 @@ type fairQueue struct {
 	held int
 	// stored counts those of the rows in progress that five authorities have checked and stored, and that did not go ahead.
 	// The window leaves them out while it keepsUp, which it does not before strainedUntil.
-	stored        int
-	keepsUp       bool
-	strainedUntil time.Time
-	pace          callPace
-	// ofVenues counts those of the rows in progress that are venues'. While answers are prompt they may go beyond the window, up to assured.
-	ofVenues int
-	prompt   bool
+	stored                       int
+	keepsUp                      bool
+	strainedSince, strainedUntil time.Time
+	pace                         callPace
+	// ofVenues counts those of the rows in progress that are venues'. While answers are prompt enough for a rush, they may go beyond the window, up to assured.
+	ofVenues              int
+	prompt, promptForRush bool
 	// load weighs the rows in progress by their cost. Calls begin while it is below proven, even if the window is full.
 	load, proven int
 	answered     answeredLoad
@@ -133,10 +133,10 @@ func (q *fairQueue) weigh(member string, isVenue bool) {
 // target is how long a call should take from its turn until its answer.
 func (q *fairQueue) target() time.Duration { return q.aim(min(q.pace.quickest, q.pace.unhindered)) }
 
-// slow reports whether calls take twice as long as they should. The window cannot mend that if it is
+// slow reports whether calls take far longer than they should. The window cannot mend that if it is
 // this authority that lags, while the others keep it busy with their batches.
 func (q *fairQueue) slow(now time.Time) bool {
-	return now.Before(q.slowUntil) || q.longestInProgress(now) > 2*q.target()
+	return now.Before(q.slowUntil) || q.longestInProgress(now) > q.slowFrom(now)
 }
 
 func (q *fairQueue) longestInProgress(now time.Time) time.Duration {
@@ -201,10 +201,14 @@ func (q *fairQueue) hasRoomAhead(rows int) bool {
 // window, however many rows they have. They do not wait, so a few dozen could otherwise keep it full for good.
 func (q *fairQueue) windowOpen() bool {
 	counted := q.inProgress - q.ahead + min(q.ahead, int(q.window)/2)
+	leftOut := 0
 	if q.prompt {
-		counted -= max(min(q.stored, storedWindows*int(q.window)), min(q.ofVenues, q.assured-int(q.window)))
+		leftOut = min(q.stored, storedWindows*int(q.window))
 	}
-	return q.held < minWindow && (counted < int(q.window) || q.load < q.proven)
+	if q.promptForRush {
+		leftOut = max(leftOut, min(q.ofVenues, q.assured-int(q.window)))
+	}
+	return q.held < minWindow && (counted-leftOut < int(q.window) || q.load < q.proven)
 }
 
 // review decides whether stored rows count against the window. It is sized by the load so far, and learns of a rush only a whole
@@ -212,6 +216,7 @@ func (q *fairQueue) windowOpen() bool {
 // answers are prompt, a rush gets in as fast as it can be checked, and no more rows wait to be checked than ever did.
 func (q *fairQueue) review(now time.Time) {
 	q.prompt = q.assured > 0 && !now.Before(q.strainedUntil) && q.longestInProgress(now) <= q.target()
+	q.promptForRush = q.assured > 0 && q.strainedFor(now) < onsetLasts && q.longestInProgress(now) <= rushDepth*q.target()
 	q.keepsUp = q.stored > 0 && q.prompt
 	q.proven = q.provenLoad(now)
 }
@@ -450,10 +455,13 @@ func (q *fairQueue) adapt(c *queuedCall, ordered int, now time.Time) {
 	if c.rows > minCost && ordered < c.rows/2 {
 		c.flow.refusedAt = now
 	}
-	if ordered > 0 && took > 2*q.target() && c.flow.telling(now) {
+	if ordered > 0 && took > q.slowFrom(now) && c.flow.telling(now) {
 		q.slowUntil = now.Add(slowFor)
 	}
 	if q.pace.usual > q.target() || now.Before(q.strainedUntil) && c.began.Sub(c.arrived) >= longQueueing {
+		if !now.Before(q.strainedUntil) {
+			q.strainedSince = c.began
+		}
 		q.strainedUntil = now.Add(strainLasts)
 	}
 	step := float64(ordered) * windowStep(took, q.target(), c.filled)

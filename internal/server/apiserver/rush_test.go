@@ -146,3 +146,18 @@ func TestAVenuesFloodBuildsNoLastingBacklogOnASlowHost(t *testing.T) {
 		}
 	}
 }
+
+// With two authorities away, each of the others has a fifth of a million rows a second, and the log waits for the slowest of them.
+func TestARushGetsInThoughTheLogIsSlow(t *testing.T) {
+	const rush, capacity = 200_000, 240_000
+	for _, onset := range []time.Duration{0, 4 * time.Second} {
+		p := newPipeline(capacity, 5*capacity)
+		p.queue.weigh("venue", true)
+		p.play(rush/14, 10*time.Second)
+		p.play(rush, onset)
+		p.orders.delay += 450 * time.Millisecond
+		if wait := p.play(rush, 10*time.Second-onset).longestWait; wait > 750*time.Millisecond {
+			t.Errorf("calls wait for up to %v if the log slows down %v into the rush", wait, onset)
+		}
+	}
+}

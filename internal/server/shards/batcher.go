@@ -31,8 +31,10 @@ const (
 	activeFor = 100 * time.Millisecond
 	// maxStoring is how many batches may await their five batch verifiers. When those are slow, rows
 	// gather into fewer and larger batches, which cost less for each row.
-	// Full ones could be no larger, so maxStoringFull more of them may.
+	// Full ones would gain little by that, so maxStoringFull more of them may.
 	maxStoring, maxStoringFull = 3, 5
+	// fullRows is the size from which a batch counts as full, and waits for no more. Another call of that size would not fit in it.
+	fullRows = intake.MaxBatch / 2
 	// resendAfter is how long peers get to vouch for a batch before it is sent again.
 	resendAfter = 400 * time.Millisecond
 )
@@ -85,6 +87,8 @@ type batch struct {
 	// These are set when it is sent.
 	cycle  uint64
 	giveUp context.CancelFunc
+	// ended has when each of its stages did. Read it once it is done.
+	ended [stageCount]time.Time
 
 	stored    chan struct{} // closed once five authorities have it
 	ordered   chan struct{} // closed once answered is set
@@ -161,7 +165,7 @@ func (d *batcher) run(ctx context.Context) error {
 			}
 		}()
 		if !more {
-			d.gather(ctx, intake.MaxBatch, d.interval())
+			d.gather(ctx, fullRows, d.interval())
 		}
 	}
 }
@@ -170,7 +174,7 @@ func (d *batcher) run(ctx context.Context) error {
 func (d *batcher) awaitRoom(ctx context.Context) chan struct{} {
 	for {
 		var spare chan struct{}
-		if d.waitingRows() >= intake.MaxBatch {
+		if d.waitingRows() >= fullRows {
 			spare = d.storingFull
 		}
 		select {
@@ -250,6 +254,7 @@ func (d *batcher) awaitRows(ctx context.Context, enough int) int {
 // carry takes one batch all the way. It gives back its token to the room once the batch is stored.
 func (d *batcher) carry(ctx context.Context, b *batch, room <-chan struct{}) error {
 	n := d.node
+	b.ended[stageSent] = time.Now()
 	b.cycle = d.closed.Load() + 1
 	ctx, b.giveUp = context.WithCancel(ctx)
 	defer b.giveUp()
@@ -306,6 +311,7 @@ func (d *batcher) carry(ctx context.Context, b *batch, room <-chan struct{}) err
 	if err != nil {
 		return err
 	}
+	b.ended[stageStored] = time.Now()
 	close(b.stored)
 
 	submit := func() {
@@ -326,7 +332,9 @@ func (d *batcher) carry(ctx context.Context, b *batch, room <-chan struct{}) err
 		}
 	})
 	if err == nil && b.answered.Answers != nil {
+		b.ended[stageApplied] = time.Now()
 		b.attestation, err = n.Attester.Attest(ctx, b.answered.Claim, 2*replica.RetryInterval)
+		b.ended[stageSigned] = time.Now()
 	}
 	return err
 }

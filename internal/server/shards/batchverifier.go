@@ -214,15 +214,16 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	if !checkFirst {
 		storing.Go(store)
 	}
-	// Once the log has taken a batch, five others have checked it. An authority that is slower than they are
-	// would fall ever further behind if it did so too. A batch that is sent after that is checked, since
+	// Once five others have vouched for a batch, or the log has taken it, no check is needed. An authority that is slower than they are
+	// would fall ever further behind if it made one too. A batch that is sent after it is ordered is checked, since
 	// its origin then needs a share to replace one by a retired key.
+	claim := intake.StoredClaim(batch.Shard, batch.Cycle, a.hash)
 	late := w.ordered(batch.Shard, a.hash)
 	shelved := !late && !checkFirst && d.shelf.put(a.hash, batch, len(a.data), net.Shards)
 	spare := !late && !checkFirst && len(batch.Bundles) == 0 && w.spares.pass(w.origin, a.hash, batch.Len(), time.Now())
 	var overtaken atomic.Bool
 	bad := !spare && !w.sound(net, batch, func() bool {
-		if !late && w.ordered(batch.Shard, a.hash) {
+		if !late && (n.Attester.Heard(claim) >= protocol.Council.Quorum() || w.ordered(batch.Shard, a.hash)) {
 			overtaken.Store(true)
 		}
 		return overtaken.Load()
@@ -243,7 +244,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		w.complain("a peer sent a batch with a bad row")
 		return nil
 	}
-	if shelved && !overtaken.Load() {
+	if shelved {
 		defer func() { batch.Foresee(d.closed.Load() + 1) }() // The shard's one thread would have to otherwise.
 	}
 	if spare || overtaken.Load() || d.bequeath(ctx, a.data) != nil {
@@ -253,7 +254,6 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	if err := d.vouched.raise(d.closed.Load()); err != nil {
 		return err
 	}
-	claim := intake.StoredClaim(batch.Shard, batch.Cycle, a.hash)
 	n.Attester.Vouch(claim, w.origin)
 	w.mu.Lock()
 	defer w.mu.Unlock()

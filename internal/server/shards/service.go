@@ -34,6 +34,7 @@ type Service struct {
 	set        *Set
 	examiner   *apiserver.Pool[protocol.Obligation, protocol.Finding]
 	allowances allowances
+	stages     stageLog
 }
 
 // NewService returns the service for a process's shards.
@@ -126,6 +127,7 @@ func (s *Service) sort(caller string, call *api.Rows, rows split, c *callBundle,
 
 // Submit saves obligations, and returns five authorities' answer to each.
 func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	came := time.Now()
 	call, err := api.RowsOf(request)
 	if err != nil {
 		return nil, err
@@ -165,6 +167,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	parcels := s.sort(request.Pass.Member, call, rows, bundle, func(row int, reason protocol.Reason) {
 		response.Answers[row] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, reason), "")}
 	})
+	packedAt := time.Now()
 	var sent []parcel
 	firm := net.FirmNamed(request.Pass.Member)
 	allowance := s.allowances.left(firm, time.Now())
@@ -233,6 +236,13 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		}
 		p.answer(response, request)
 		response.Trickle = p.batcher.trickle.trickling(s.set.node.Now())
+	}
+	if len(sent) > 0 {
+		ended := sent[0].batch.ended
+		ended[stageAdmitted] = came.Add(turn.Queued)
+		ended[stagePacked] = packedAt
+		ended[stageCovered] = time.Now()
+		s.stages.note(s.set.node.Log, len(sent[0].rows), came, ended)
 	}
 	response.Answers = slices.DeleteFunc(response.Answers, func(a *pb.Answer) bool { return a == nil }) // An earlier one repeats for those.
 	return response, nil
