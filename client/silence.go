@@ -9,7 +9,7 @@ import (
 )
 
 // The client finds out whether a node is there with GET /healthz, which costs both sides little, and never with a member's rows.
-// It asks only when a write is late, or when it has been avoiding the node.
+// It asks only when a write is late, when a node has fallen quiet in a stream of large ones, or when it has been avoiding the node.
 
 const (
 	// A write is late after a quarter more than the usual time, and leastLate at least.
@@ -23,6 +23,8 @@ const (
 	recheckAway, recheckSlow = 500 * time.Millisecond, 5 * time.Second
 	// lookEvery is how often a late write looks at what has been heard of its node.
 	lookEvery = 50 * time.Millisecond
+	// watchedCall is the size from which a call is worth a question before it is late.
+	watchedCall = 128
 )
 
 // A presence is what a node's responses, or their lack, have shown. The node's mutex guards it.
@@ -139,12 +141,38 @@ func (p *poll[V]) giveUpOnAbsent(now time.Time) {
 		if v.due.IsZero() || v.overdue || now.Before(v.lookAt) {
 			continue
 		}
-		v.lookAt = now.Add(max(lookEvery, usual/8))
+		v.lookAt = now.Add(max(lookEvery, usual/16))
+		if p.rows >= watchedCall {
+			p.questionIfQuiet(v.node, now, usual)
+		}
 		if v.away(now, !now.Before(v.lateAt), usual) && p.absent(now) <= p.group.Faults() {
 			v.due = now
 			p.questionAll(now, usual)
 		}
 	}
+}
+
+// questionIfQuiet asks a node that has said nothing for a while in which an honest other has responded. A node that dies in a
+// rush holds up most of a member's Submits, since each has rows for every shard. To wait until those are late would double their time.
+func (p *poll[V]) questionIfQuiet(n *node, now time.Time, usual time.Duration) {
+	quiet, others := max(usual/4, leastLate), 0
+	since := n.lastHeard().Add(quiet)
+	for i := range p.voters {
+		if p.voters[i].lastHeard().After(since) {
+			others++
+		}
+	}
+	if others >= believed(p.group) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.question(now, quiet, usual/4)
+	}
+}
+
+func (n *node) lastHeard() time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.heardAt
 }
 
 // questionAll finds out which others are away, since a site's nodes go together.

@@ -119,3 +119,32 @@ func TestAGroupThatIsAllOutOfStepStillSharesTheWork(t *testing.T) {
 		t.Errorf("only %d authorities are asked first", len(first))
 	}
 }
+
+func TestANodeThatFallsQuietWhileOthersRespondIsAskedBeforeALargeWriteIsLate(t *testing.T) {
+	t.Parallel()
+	asks := func(rows, responding int) bool {
+		w := newWorld(t)
+		w.fakes[0].frozen.Store(true)
+		p := &poll[int]{client: w.Client, group: council, pace: new(pace), write: true, rows: rows}
+		now := time.Now()
+		for i, n := range w.seats(council) {
+			p.voters = append(p.voters, voter[int]{node: n})
+			n.mu.Lock()
+			n.heardAt = now.Add(-2 * leastLate)
+			if i > 0 && i <= responding {
+				n.heardAt = now
+			}
+			n.mu.Unlock()
+		}
+		v := &p.voters[0]
+		v.due = now.Add(time.Hour)
+		v.lateAt = v.due
+		p.giveUpOnAbsent(now)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		return !v.silentFrom.IsZero()
+	}
+	if large, small, alone := asks(watchedCall, 3), asks(watchedCall-1, 6), asks(watchedCall, 2); !large || small || alone {
+		t.Errorf("whether it is asked is %v for a large write, %v for a small one, and %v while only two others respond", large, small, alone)
+	}
+}

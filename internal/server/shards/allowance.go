@@ -22,10 +22,12 @@ const (
 	noOpCallRows = 8
 
 	// Peers stop vouching for an authority that has spent its own budget of such rows in a shard. It therefore
-	// takes none once only noOpRowsReserve are left, which is twice what its queue lets be under way. From twice
+	// takes none once only noOpRowsReserve are left. From twice
 	// that it takes them only from callers that have spent under lightUse, so that a few cannot shut out the rest.
 	noOpRowsReserve = 1 << 16
 	lightUse        = 1 << 12
+	// coveredRows may be under way in a shard, and the reserve and the portions would bear it if none saved anything. Any more count as spent.
+	coveredRows = 2 * noOpRowsReserve
 	// lastNoOpRows is the end of the budget, which is divided among the callers for their new rows.
 	lastNoOpRows = noOpRowsReserve / 4
 )
@@ -264,7 +266,8 @@ func (s *screening) awaitsCut(date protocol.Date) bool { return s.openDate < dat
 // The caller must finish the parcel once its batch is done.
 func (d *batcher) screen(p *parcel, sent *api.Rows, caller string, allowance int, refuse func(row int, reason protocol.Reason)) int {
 	call := screening{net: d.node.Net(), caller: caller, allowance: allowance}
-	call.usable = d.portions.usable(call.net, allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
+	uncovered := max(d.underWay.Load()-coveredRows, 0)
+	call.usable = d.portions.usable(call.net, allowance, d.noOpRowsLeft[d.node.ID.Index()].Load()-uncovered)
 	if call.net.MeasuresOutages() {
 		_, call.openDate = call.net.Window(d.closed.Load() + 1)
 		_, call.dueDate = call.net.Window(call.net.Due(d.node.Now()) + 1)

@@ -64,6 +64,7 @@ type batcher struct {
 	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
 	exemptions     exemptions
 	portions       portions
+	underWay       atomic.Int64 // the rows of all its batches that are not done
 	drawnUnderWay  atomic.Int64 // rows from those portions that the budget may not show yet
 	lastPlaces     lastPlaces
 	shelf          shelf
@@ -141,6 +142,7 @@ func (d *batcher) add(configVersion uint32, p *intake.Packed) (b *batch, first i
 	first = b.rows
 	b.packed.Join(p)
 	b.rows += p.Len()
+	d.underWay.Add(int64(p.Len()))
 	b.size += p.Size()
 	select {
 	case d.wake <- struct{}{}:
@@ -158,6 +160,7 @@ func (d *batcher) run(ctx context.Context) error {
 		}
 		go func() {
 			defer close(b.done)
+			defer d.underWay.Add(-int64(b.rows))
 			if t := d.lease.Load(); t == nil {
 				<-room
 			} else if err := d.carry(t.ctx, b, room); err != nil && !errors.Is(err, context.Canceled) {
