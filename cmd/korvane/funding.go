@@ -28,7 +28,8 @@ a later settlement date are shown under that date, summed with all that is due b
 If a new trade of yours is over your mandate, your dated limit or a total of dated trades,
 nothing counts as coming in from the new trades that this limit applies to. Nor does it
 while the authorities cannot yet tell. Wherever that raises "short", a line says so, and
-gives what you are short of if none of those trades is rejected.
+gives what you are short of if none of those trades is rejected (short_if_admitted in JSON).
+Only "short" is sure to be enough. While cycles wait, as in a halt, it is enough for each in turn.
 
 It names each mandate under which a venue can add to that, with the cap on its allowance.
 

@@ -201,7 +201,10 @@ func showMotionCommand() *cobra.Command {
 		Use:   "show MOTION",
 		Short: "Say in plain words what a motion does, and who has approved it",
 		Long: `Show describes the motion whose digest is MOTION. The words are made here, from the very
-bytes that you would sign. Only the note is the mover's own.`,
+bytes that you would sign. Only the note is the mover's own.
+
+With --wait it exits with 0 once the motion is enacted, and with 3 if it never will be. It exits
+with 4 if the authorities do not list the motion, since a proposal that got no answer can still open it.`,
 		Example: "  korvane motion show --authority 3 MOTION",
 		Args:    motionArg(&digest),
 	}

@@ -20,7 +20,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-// These are what docs/RULEBOOK.md says that one Byzantine peer can cost a node, beyond what its honest neighbour uses.
+// These are what internal/COSTS.md says that one Byzantine peer can cost a node, beyond what its honest neighbour uses.
 const (
 	peerMemory = 600 << 20
 	peerDisk   = 64 << 20

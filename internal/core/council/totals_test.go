@@ -114,7 +114,7 @@ func TestTwoSuspendedMembersSaveNothingByCancellations(t *testing.T) {
 	story.Want(t, "the answer", cancel(w, w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)), protocol.Answer{Reason: protocol.MemberSuspended})
 }
 
-// The table of costs in docs/RULEBOOK.md, and test/netting, measure hostile books of 200,000 obligations.
+// The table of costs in internal/COSTS.md, and test/netting, measure hostile books of 200,000 obligations.
 func TestTwoMembersCannotHaveALargerUndatedBookThanTheHostileOnesThatAreMeasured(t *testing.T) {
 	g := protocol.DefaultGenesis("defaults")
 	if book := int64(g.CarryCycles+1) * g.ObligationLimit; book > 200_000 {

@@ -77,7 +77,7 @@ func TestSlowNodesArePassedOverNamedAndCleared(t *testing.T) {
 				if !c.meters[1].Slow(1) || c.meters[0].Distance(protocol.Council) != usualTrip {
 					t.Error("a slow node does not know it, or has changed the distance")
 				}
-				c.run(int(30 * time.Second / beatEvery)) // as docs/operators/MONITORING.md says
+				c.run(int(30 * time.Second / beatEvery)) // as internal/tools/README.md says
 				c.want(t, (*Meter).Named, 1, 4)
 				c.trip = linksOf(0, 1)
 				c.run(keptTrips + 2)

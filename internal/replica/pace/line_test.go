@@ -36,7 +36,7 @@ func TestOnlyAnHonestPeerCanShowALineToBeThin(t *testing.T) {
 	})
 }
 
-// docs/RULEBOOK.md says that a slow liar holds the fetch of a full batch for 0.9 s at most.
+// internal/replica/README.md says that a slow liar holds the fetch of a full batch for 0.9 s at most.
 const timeoutOfABatch, longestHold = 100 * time.Millisecond, 900 * time.Millisecond
 
 // reply has a peer send so many chunks, each after the wait that is given for its number.
@@ -233,7 +233,7 @@ func TestLiarsAloneCannotKeepTheirCallsOpenByTrickling(t *testing.T) {
 	})
 }
 
-// docs/RULEBOOK.md says that another peer is asked after 30 timeouts, whatever comes.
+// internal/COSTS.md says that another peer is asked after 30 timeouts, whatever comes.
 func TestTheSecondPeerThatPadsGainsNoMoreThanTheFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m Meter
