@@ -275,6 +275,7 @@ its safekeeping account only those that you give as --safekeeping.`,
 
 func gatewayUnlockCommand() *cobra.Command {
 	var folder gatewayFolder
+	var latest bool
 	cmd := &cobra.Command{
 		Use:   "unlock [PERSON]",
 		Short: "Let a gateway act again after its folder was restored",
@@ -285,10 +286,14 @@ folder is locked.
 
 The second person's consent closes every open instruction, removes all other callers, and
 counts today's sums as spent. Never repeat an instruction from before then. Give what
-you still want under a new reference.`,
+you still want under a new reference.
+
+A recovery of the council also locks a folder, unless its gateway ran throughout and was the
+only one. If no copy has decided more than this one, both persons add --latest.`,
 		Example: "  korvane gateway unlock olive && korvane gateway unlock peter",
 		Args:    cobra.MaximumNArgs(1),
 	}
+	cmd.Flags().BoolVar(&latest, "latest", false, "after a recovery, vouch that this is the latest copy, and close nothing")
 	return folder.bind(cmd, store.Open, func(ctx context.Context, s *store.Store, args []string) error {
 		why, err := gateway.DescribeLock(ctx, s)
 		if err != nil {
@@ -301,7 +306,11 @@ you still want under a new reference.`,
 		if err != nil {
 			return err
 		}
-		u, err := gateway.Unlock(ctx, s, args[0], password, time.Now())
+		unlock := gateway.Unlock
+		if latest {
+			unlock = gateway.UnlockLatest
+		}
+		u, err := unlock(ctx, s, args[0], password, time.Now())
 		if err != nil {
 			return err
 		}
@@ -309,6 +318,9 @@ you still want under a new reference.`,
 			return tell(cmd.OutOrStdout(), folder.json, map[string]any{"unlocked": false, "why": why}, why+"\nA second person must now agree to unlock it.\n")
 		}
 		words := fmt.Sprintf("The folder is unlocked. Open instructions closed: %d. Today's sums count as spent. Check the sums and the parties.\n", u.Closed)
+		if latest {
+			words = "The folder is unlocked, as the latest copy. Nothing is closed.\n"
+		}
 		removed := map[string][]string{}
 		for _, c := range u.Removed {
 			removed[c.Name] = c.Rights

@@ -19,14 +19,15 @@ type footing struct {
 }
 
 // footingOn locks a folder that lacks a seal, if it cannot catch up. The lock lasts even if a recovery loses that seal.
+//
+// A recovered council may have lost the very seals that would show a copy to be behind. So the folder then goes on only under a gateway that
+// saw it in step before the recovery, and knows of no other copy. Otherwise it is locked, and seals nothing that could shut out a later copy.
 func (s *sealer) footingOn(tx *store.Tx, found client.SealedFolder, cannot bool) (f footing) {
 	own, old := found.Folder == tx.FolderID(), tx.Lock()
-	switch lock := (store.Lock{Sealed: found.Latest, Dropped: !own}); {
-	case old != nil:
-		f.locked = true
-		if old.Sealed != lock.Sealed {
-			f.note = func() { tx.SetLock(lock) }
-		}
+	lock := store.Lock{Sealed: found.Latest, Dropped: !own, Recovery: s.recovery()}
+	switch {
+	case old != nil && !old.Doubted:
+		return s.locking(tx, lock)
 	case own && tx.HasChange(found.Latest):
 		f.has = true
 		s.learn(tx)
@@ -37,14 +38,39 @@ func (s *sealer) footingOn(tx *store.Tx, found client.SealedFolder, cannot bool)
 	case !own && tx.SealedChange().Number == 0:
 		f.note = func() { tx.Succeed(found.Latest) }
 	case own && !cannot:
-		f.behind = true
+		return footing{behind: true}
 	default:
-		f.locked = true
+		return s.locking(tx, lock)
+	}
+	if lock.Recovery <= tx.Recovery() {
+		return f
+	}
+	if tx.SealedChange().Number == 0 || s.witness.Load() && !s.shared.Load() {
+		first := f.note
+		f.note = func() {
+			if first != nil {
+				first()
+			}
+			tx.SetRecovery(lock.Recovery)
+		}
+		return f
+	}
+	lock.Doubted = true
+	return s.locking(tx, lock)
+}
+
+// locking is the footing of a folder that must have a lock. One that it has already keeps its consent, unless the council has moved on.
+func (s *sealer) locking(tx *store.Tx, lock store.Lock) footing {
+	f := footing{locked: true}
+	switch old := tx.Lock(); {
+	case old == nil || old.Doubted != lock.Doubted:
 		f.note = func() {
 			tx.SetLock(lock)
 			tx.Log(unasked.Name, "locked", "", describeLock(tx))
 			s.log.Error("the gateway only serves reads: see korvane gateway unlock --help", "why", describeLock(tx))
 		}
+	case old.Sealed != lock.Sealed || old.Recovery < lock.Recovery:
+		f.note = func() { tx.SetLock(lock) }
 	}
 	return f
 }
@@ -71,6 +97,9 @@ func (s *sealer) heed(found client.SealedFolder) error {
 		if cannot := errors.Is(err, store.ErrDiverged); cannot || err == nil {
 			f, err = s.stand(found, true)
 		}
+	}
+	if err == nil && !f.locked {
+		s.witness.Store(true)
 	}
 	if err == nil && f.has {
 		s.sealed.Store(found.Latest.Number)
@@ -132,6 +161,9 @@ func (s *sealer) fetch(latest protocol.FolderChange, reached *protocol.FolderCha
 	page := s.store.Proposed(latest)
 	if page == nil && latest.Number > floor {
 		page, err = ask(s.life, s, func(ctx context.Context) ([][]byte, error) { return s.notary.Records(ctx, latest, floor) })
+		if len(page) > 0 {
+			s.shared.Store(true)
+		}
 	}
 	if err != nil {
 		return nil, nil, err

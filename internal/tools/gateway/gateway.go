@@ -124,6 +124,7 @@ func New(ctx context.Context, c *client.Client, firm *client.Handle, s *store.St
 	g.SetArchiveDays(DefaultArchiveDays)
 	g.sealer.prepare = g.takeDisplaced
 	g.sealer.learn = g.learnOfLosses
+	g.sealer.recovery = func() uint64 { return uint64(g.recovered(protocol.Council)) }
 	g.inherited, err = store.View(ctx, s, func(tx *store.Tx) uint64 {
 		g.learnOfLosses(tx)
 		return tx.Inherited()

@@ -146,6 +146,7 @@ func (f *fixture) serve(c *client.Client, s *store.Store) {
 	f.SetAccountKeys(f.accountKeys)
 	f.line.fakeCouncil = f.council
 	f.sealer.notary = &f.line
+	f.recovered = f.council.recovered
 	f.now = func() time.Time { return time.Date(2027, 1, 4, 12, 0, 0, int(f.ahead.Load()), time.UTC) }
 	if f.adjust != nil {
 		f.adjust()

@@ -105,7 +105,7 @@ func (f *fixture) rows() (tables, change string) {
 		return rows
 	}
 	var text strings.Builder
-	for _, table := range all("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN ('unsealed', 'outbox', 'lock', 'own') ORDER BY name") {
+	for _, table := range all("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN ('unsealed', 'outbox', 'lock', 'doubt', 'own') ORDER BY name") {
 		fmt.Fprintf(&text, "%s: %#v\n", table[0], all(fmt.Sprintf("SELECT * FROM %s ORDER BY 1", table[0])))
 	}
 	return text.String(), fmt.Sprint(all("SELECT * FROM changes ORDER BY number DESC LIMIT 1"))

@@ -189,10 +189,12 @@ func (s *sealer) attempt(tx *store.Tx, lostTurn bool) (a attempt) {
 	defer cancel()
 	var err error
 	a.contested, err = s.deliver(ctx, p, lostTurn)
-	for found := (client.SealedFolder{Latest: tx.SealedChange()}); err == nil; {
+	// The council's answers tell of a recovery, and only a round decides whether the folder goes on after that.
+	recovered := func() bool { return s.recovery() > tx.Recovery() }
+	for found := (client.SealedFolder{Latest: tx.SealedChange()}); err == nil && !recovered(); {
 		found, err = s.seal(ctx, p, found.Latest)
 		switch {
-		case err != nil:
+		case err != nil, recovered():
 		case p.is(found):
 			tx.SetSealed(p.latest)
 			a.sealed = true

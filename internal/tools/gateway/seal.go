@@ -32,7 +32,7 @@ func (u *unsealed) Error() string { return string(u.reason) + ": " + u.advice }
 
 var errLocked = &unsealed{
 	reason: folderLocked,
-	advice: "The gateway's folder cannot catch up with the seal that the network has, so it only serves reads. " +
+	advice: "The gateway's folder may lack what was done in another copy of it, and cannot catch up, so it only serves reads. " +
 		"Put a later copy of the folder in its place, or have two persons run korvane gateway unlock.",
 }
 
@@ -58,6 +58,10 @@ type sealer struct {
 	log     *slog.Logger
 	// prepare comes first in each transaction of decisions. Learn is shown the folder whenever that may have another copy's changes.
 	prepare, learn func(*store.Tx)
+	// recovery gives the epoch of the council's last recovery.
+	recovery func() uint64
+	// witness says that this process has seen the folder in step with the council. Shared says that it has seen another copy act.
+	witness, shared atomic.Bool
 
 	// sealed is the number of a change that the council has, or 0.
 	sealed atomic.Uint64

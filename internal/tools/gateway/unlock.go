@@ -40,6 +40,8 @@ func describeLock(tx *store.Tx) string {
 	switch l := tx.Lock(); {
 	case l == nil:
 		return ""
+	case l.Doubted:
+		return "The council has been recovered, and may have lost the seals of a later copy of this folder. If there is none, unlock it with --latest."
 	case l.Dropped:
 		return fmt.Sprintf("The network has dropped this folder's seal, since %d other folders of the firm have been used after it.", protocol.MaxSealedFolders)
 	default:
@@ -50,6 +52,16 @@ func describeLock(tx *store.Tx) string {
 // Unlock records that a person who may approve wants a locked folder to act again. The second such person's call unlocks it.
 // A consent lapses if another copy of the folder acts meanwhile.
 func Unlock(ctx context.Context, s *store.Store, name, password string, now time.Time) (Unlocking, error) {
+	return consent(ctx, s, name, password, false, now)
+}
+
+// UnlockLatest is [Unlock] for a folder that is locked only for a recovery of the council. Both persons vouch that no copy
+// of it knows more, so it gives up nothing.
+func UnlockLatest(ctx context.Context, s *store.Store, name, password string, now time.Time) (Unlocking, error) {
+	return consent(ctx, s, name, password, true, now)
+}
+
+func consent(ctx context.Context, s *store.Store, name, password string, vouches bool, now time.Time) (Unlocking, error) {
 	all, err := store.View(ctx, s, (*store.Tx).Callers)
 	if err != nil {
 		return Unlocking{}, err
@@ -66,10 +78,17 @@ func Unlock(ctx context.Context, s *store.Store, name, password string, now time
 			return ErrNotLocked
 		case !tx.Stands(&all[i]):
 			return errors.New("the person was removed or replaced meanwhile")
-		case strings.EqualFold(l.Consent, name) || !slices.ContainsFunc(tx.Callers(), func(c store.Caller) bool { return c.Name == l.Consent && mayUnlock(c) }):
+		case vouches && !l.Doubted:
+			return errors.New("this is not the latest copy of the folder. " + describeLock(tx))
+		case strings.EqualFold(l.Consent, name), l.Vouches != vouches, !slices.ContainsFunc(tx.Callers(), func(c store.Caller) bool { return c.Name == l.Consent && mayUnlock(c) }):
 			l.Consent = name
+			l.Vouches = vouches
 			tx.SetLock(*l)
 			tx.Log(name, "agreed-to-unlock", "", "")
+		case vouches:
+			done.Done = true
+			tx.SetRecovery(l.Recovery)
+			tx.Log(name, "unlocked", "", fmt.Sprintf("with %s, as the latest copy", l.Consent))
 		default:
 			done = unlock(tx, *l, name, now)
 		}

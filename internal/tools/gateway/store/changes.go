@@ -80,13 +80,19 @@ func (tx *Tx) Inherited() (number uint64) {
 	return number
 }
 
-// A Lock says that the network has a seal with which the folder cannot catch up.
+// A Lock says that the network has a seal with which the folder cannot catch up, or may have had one.
 type Lock struct {
 	Sealed protocol.FolderChange
 	// Dropped says that this is another folder's, since this one has lost its place among the firm's.
 	Dropped bool
-	// Consent is the person who has agreed to unlock the folder, if one has.
+	// Recovery is the epoch of the council's last recovery, or 0.
+	Recovery uint64
+	// Doubted says that the folder has the seal, but that the recovery may have lost later ones. Such a folder can still
+	// catch up, and its lock ends with [Tx.SetRecovery] in any copy.
+	Doubted bool
+	// Consent is the person who has agreed to unlock the folder, if one has. Vouches says that the person takes it for the latest copy.
 	Consent string
+	Vouches bool
 }
 
 // Lock returns the folder's, or nil.
@@ -97,12 +103,30 @@ func (tx *Tx) Lock() *Lock {
 		return nil
 	}
 	copy(l.Sealed.Name[:], name)
+	tx.get("SELECT recovery, doubted, vouches FROM doubt", nil, &l.Recovery, &l.Doubted, &l.Vouches)
+	if l.Doubted && l.Recovery <= tx.Recovery() {
+		return nil
+	}
 	return &l
 }
 
 // SetLock locks the folder, or replaces its lock.
 func (tx *Tx) SetLock(l Lock) {
 	tx.run("REPLACE INTO lock VALUES (1, ?, ?, ?, ?)", l.Dropped, l.Sealed.Number, l.Sealed.Name[:], l.Consent)
+	tx.run("REPLACE INTO doubt VALUES (1, ?, ?, ?)", l.Recovery, l.Doubted, l.Vouches)
+}
+
+// Recovery returns the epoch of the council's last recovery after which the folder has gone on, or 0.
+func (tx *Tx) Recovery() (epoch uint64) {
+	tx.get("SELECT value FROM settings WHERE name = 'recovery'", nil, &epoch)
+	return epoch
+}
+
+// SetRecovery lets the folder go on after a recovery.
+func (tx *Tx) SetRecovery(epoch uint64) {
+	if epoch > tx.Recovery() {
+		tx.run("REPLACE INTO settings VALUES ('recovery', ?)", epoch)
+	}
 }
 
 // Succeed lets the next seal replace a change from elsewhere, which the folder lacks.
@@ -128,6 +152,7 @@ func (tx *Tx) Unlock(l Lock, result []byte) (closed uint64) {
 	tx.run("DELETE FROM lock")
 	tx.run("DELETE FROM outbox")
 	tx.Succeed(l.Sealed)
+	tx.SetRecovery(l.Recovery)
 	for _, open := range []string{isOpen, isStopped, isFailed + " AND outcome = 'provisional'"} {
 		tx.run("UPDATE entries SET outcome = '"+Closed+"', result = ? WHERE "+open, result)
 		closed += uint64(tx.conn.Changes())

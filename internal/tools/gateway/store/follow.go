@@ -34,7 +34,7 @@ func (tx *Tx) catchUp(links []link) {
 		return
 	}
 	fork := links[0].parent
-	if tx.Lock() != nil || !tx.HasChange(fork) || fork.Number < tx.SealedChange().Number {
+	if l := tx.Lock(); l != nil && !l.Doubted || !tx.HasChange(fork) || fork.Number < tx.SealedChange().Number {
 		tx.diverge()
 		return
 	}

@@ -16,7 +16,7 @@ import (
 // SQLite reports each row that a transaction changes, so the journal needs no code for a table. A table needs a primary key, and no real numbers.
 
 // ownTables say how this copy of the folder stands to the others, and stay out of the journal.
-var ownTables = []string{"changes", "unsealed", "outbox", "lock", "own"}
+var ownTables = []string{"changes", "unsealed", "outbox", "lock", "doubt", "own"}
 
 // A cell is a value behind its kind. An empty one stands for the value that the row has.
 type cell []byte
