@@ -80,7 +80,7 @@ With random references and amounts, recording a side takes 52 bytes of journal i
 
 ## What is left
 
-- After a recovery that loses seals, whichever copy seals first goes on, though another may know more. That one is then locked ([bug](bugs/backup-acts-after-a-recovery.md)).
+- After a recovery that loses seals, whichever copy seals first goes on, though another may know more. That one is then locked ([bug](bugs/backup-acts-after-a-recovery.md)). [Entry 148](148-gateways-after-a-recovery.md) has changed this.
 - A copy that catches up gets results without their counterfoils.
 - No peer repairs records. Five rebuilt or replaced authorities within a week lose them, and a folder that needs them locks.
 - An instruction that only got `NOT_SEALED`, and is repeated at another host, counts from that repeat.

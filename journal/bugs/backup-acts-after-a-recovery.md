@@ -9,8 +9,14 @@ The gateway sealed it, and the side could be approved and was saved, in 2 runs o
 
 Only the folder and the council knew of the later change, and both had lost it. The copy looks like a folder that is ahead after a recovery.
 
-## Why it stays
+## The fix
 
-To lock every folder that is ahead would stop all gateways after each recovery. If the latest folder has run since the recovery, it has sealed again, and the copy is locked.
+A folder notes the last recovery of the council after which it has gone on. After a later one it is locked, and seals nothing, until two persons run `korvane gateway unlock`. With `--latest` they vouch that no copy knows more, and nothing is closed.
+A gateway goes on by itself if it has run through the recovery, and has seen no other copy act since it started. Its folder cannot be a backup. [Entry 148](../148-gateways-after-a-recovery.md) has the options.
 
-`TestABackupIsLockedThoughARecoveryHasLostTheLaterSeals` is expected to fail.
+`TestABackupIsLockedThoughARecoveryHasLostTheLaterSeals` is the story above.
+
+## What stays
+
+- A running gateway is cut off from the council, a copy that it has never seen takes over, and the recovery loses every seal of that copy. The first gateway then takes itself for the only one. It cannot tell its own absence from the council's, so the only cure is to lock every gateway after each recovery. `TestAGatewayThatWasCutOffIsLockedThoughItNeverSawTheOtherHost` is expected to fail.
+- A backup from before its folder's first seal passes for a new folder, if the recovery has lost all that folder's seals.

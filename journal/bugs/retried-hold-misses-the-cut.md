@@ -14,4 +14,6 @@ After an outage of the council, the cut [waits for revocations](../../spec/outag
 
 To wait for a shard would stop all cuts, and so all motions, for as long as it is away. The wait could apply without mandates, and would then delay the first cycle after each restart of the council by up to 10 s. That has not been tried.
 
-No test shows this yet.
+No change to the gateway can help, since the cycle is closed before any shard can take the hold. [Entry 148](../148-gateways-after-a-recovery.md#holds-after-a-shards-outage) weighs three changes to the council.
+
+`TestAHoldFromAShardsOutageStopsItsTrade` is expected to fail.

@@ -616,3 +616,13 @@ We first had them wait for as long as cycles kept settling. Their second reader 
 The same reader found the model of forward sides in 9d1e5740 stricter than before. It counts the refusal of an expired forward side's counterpart, but does not demand one.
 
 `TestWritingIsNotPutOffUntilTheCutoffOfACycleThatWasCutEarly` bounds the wait of a checkpoint by the design's own most, which rose from 14 to 20 s. A new test beside it pins both ends of that stretch.
+## The gateway's intent test has its three faults back
+
+`TestAGatewayKeepsToTheFirmsIntent` keeps its seed, deal, stories and judge. It has yet to have a second reader.
+
+- Before each restore, every word is said to a copy of the backup that cannot catch up, and must get `FOLDER_LOCKED`.
+- A round without the council comes before each restore, and must leave words in doubt. Those are no longer repeated first: they are lost with both disks, and said again in order afterwards. The second restore puts back a backup that has such words.
+- Each dealt kill hits both hosts at once. A further round after it kills one of the two.
+
+`TestABackupIsLockedThoughARecoveryHasLostTheLaterSeals` is no longer expected to fail. Its council now tells of its recovery, as a real one does, and it demands more: no kind of call is answered or signed.
+The gateway's `sameLog` leaves out the new table `doubt`, which like `lock` is each copy's own.

@@ -99,26 +99,30 @@ func (d *desk) say(w *word) {
 	d.require(!w.wasTold("saved") || !ended && (r.Outcome == "saved" || r.Outcome == "unknown"), "%s was told both %q", w.reference, w.told)
 }
 
+func (d *desk) isInDoubt() bool {
+	return slices.ContainsFunc(d.words, func(w *word) bool { return w.inDoubt })
+}
+
 func (d *desk) call(w *word) (*gw.Result, error) {
 	// Each host keeps the order of the words that it has, but two that cannot reach the council know nothing of each other's.
-	if !slices.ContainsFunc(d.words, func(w *word) bool { return w.inDoubt }) && d.hosts.IntN(2) == 0 {
+	if !d.isInDoubt() && d.hosts.IntN(2) == 0 {
 		d.g, d.other = d.other, d.g
 	}
-	r, err := d.callHere(w)
+	r, err := w.sayTo(*d.g)
 	w.inDoubt = r.GetReason() == "NOT_SEALED" || err != nil && !strings.Contains(err.Error(), "NOT_AWAITING_APPROVAL")
 	return r, err
 }
 
-func (d *desk) callHere(w *word) (*gw.Result, error) {
+func (w *word) sayTo(g gateway) (*gw.Result, error) {
 	switch w.method {
 	case "Approve":
-		answer, err := try[gw.ApproveResponse](d.g.by("chief"), w.body)
+		answer, err := try[gw.ApproveResponse](g.by("chief"), w.body)
 		return answer.GetResult(), err
 	case "Decline":
-		answer, err := try[gw.DeclineResponse](d.g.by("chief"), w.body)
+		answer, err := try[gw.DeclineResponse](g.by("chief"), w.body)
 		return answer.GetResult(), err
 	}
-	answer, err := try[gw.InstructResponse](*d.g, w.body)
+	answer, err := try[gw.InstructResponse](g, w.body)
 	return append(answer.GetResults(), nil)[0], err
 }
 
@@ -206,6 +210,8 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 	dice, hosts := rand.New(rand.NewPCG(*intentSeed, 0)), rand.New(rand.NewPCG(*intentSeed, 999))
 	faults := slices.Concat(slices.Repeat([]string{"none"}, 5), slices.Repeat([]string{"kill", "outage"}, 4), []string{"restore", "restore"})
 	dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	// Words are in doubt at each restore, and so in the backup that the second puts back. A kill hits both hosts, and is followed by one that spares either.
+	faults = strings.Split(strings.NewReplacer("restore", "no council,restore", "kill", "kill,kill one").Replace(strings.Join(faults, ",")), ",")
 	second := m
 	if m.program == "" { // The last release has no journal, so its two gateways share a folder.
 		second.desk = "-second"
@@ -220,11 +226,9 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 			if m.program != "" {
 				break
 			}
-			// Both hosts go back to the last backup, and the first one's folder is the next. What was in doubt at one host alone would be lost, so it is said again first.
-			g, twin = m.gatewayWith(ada, hung), second.gatewayWith(ada, hung)
-			together(func(s story) { s.desk().endDoubts() })
-			g.kill()
-			twin.kill()
+			m.whileLocked(older, func(late gateway) { together(func(s story) { s.desk().replayInVain(late) }) })
+			// Both hosts go back to the last backup, and the first one's folder is the next.
+			together(func(s story) { s.desk().loseDoubts() })
 			m.tool("mv", ada, ada+"-next")
 			for _, folder := range folders {
 				check(t, os.RemoveAll(filepath.Join(c.dir, folder)))
@@ -234,10 +238,13 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 		case "outage":
 			timeout = time.Second
 			away = [][]protocol.NodeID{localnet.All()[:3], localnet.All()[:5], reserve[:2]}[dice.IntN(3)]
+		case "no council":
+			timeout = time.Second
+			away = localnet.All()[:3]
 		}
 		together(func(s story) { s.desk().diary = append(s.desk().diary, "fault: "+fault) })
 		g, twin = m.gatewayWith(ada, timeout), second.gatewayWith(ada, timeout)
-		victim := []gateway{g, twin}[hosts.IntN(2)]
+		victims := map[string][]gateway{"kill": {g, twin}, "kill one": {[]gateway{g, twin}[hosts.IntN(2)]}}[fault]
 		var faulting sync.WaitGroup
 		delay := time.Duration(dice.IntN(150)) * time.Millisecond
 		faulting.Go(func() {
@@ -247,11 +254,14 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 					t.Error(err)
 				}
 			}
-			if fault == "kill" {
-				victim.kill()
+			for _, victim := range victims {
+				_ = victim.process.Process.Kill() // The round's end waits for it.
 			}
 		})
-		if fault == "restore" {
+		switch fault {
+		case "no council":
+			faulting.Wait()
+		case "restore":
 			together(func(s story) { s.desk().replay() })
 		}
 		together(func(s story) {
@@ -267,6 +277,9 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 		g.kill()
 		twin.kill()
 		m.each(m.Resume, away...)
+		if fault == "no council" && m.program == "" && !slices.ContainsFunc(stories, func(s story) bool { return s.desk().isInDoubt() }) {
+			t.Error("no word is in doubt, though the council was away")
+		}
 	}
 	g, twin = m.gatewayWith(ada, hung), second.gatewayWith(ada, hung)
 	together(func(s story) {
@@ -275,18 +288,45 @@ func TestAGatewayKeepsToTheFirmsIntent(t *testing.T) {
 	})
 }
 
-func (d *desk) endDoubts() {
+// whileLocked runs a gateway on a copy of a backup, while the authorities lack the records by which that could catch up.
+func (m market) whileLocked(backup string, do func(gateway)) {
+	m.desk = "-late"
+	m.tool("cp", "-a", backup, ada+m.desk)
+	move := func(from, to string) {
+		for _, id := range localnet.All()[:protocol.Authorities] {
+			if err := os.Rename(filepath.Join(m.DataDir(id), from), filepath.Join(m.DataDir(id), to)); !errors.Is(err, os.ErrNotExist) {
+				check(m.t, err)
+			}
+		}
+	}
+	move("journals", "journals-aside")
+	late := m.gatewayWith(ada, hung)
+	do(late)
+	late.kill()
+	move("journals-aside", "journals")
+	check(m.t, os.RemoveAll(filepath.Join(m.dir, ada+m.desk)))
+}
+
+// replayInVain says everything again to a gateway whose folder cannot catch up.
+func (d *desk) replayInVain(late gateway) {
 	for _, w := range d.words {
-		for try := 0; w.inDoubt; try++ {
-			d.require(try < 3, "%s stays in doubt", w.reference)
-			d.say(w)
-			w.inDoubt = w.inDoubt && try < 3
+		r, err := w.sayTo(late)
+		d.require(r.GetOutcome() == "unknown" && r.Reason == "FOLDER_LOCKED", "a locked folder answers %s with %v: %v", w.body, r, err)
+	}
+}
+
+// loseDoubts comes when the hosts' disks are lost. What was never sealed may be gone, so it is the first to be said again.
+func (d *desk) loseDoubts() {
+	for _, w := range d.words {
+		if w.inDoubt {
+			w.result = nil
 		}
 	}
 }
 
 // replay says everything again in any order, at either host.
 func (d *desk) replay() {
+	d.require(d.catchUp(), "a call gets no answer after a restore")
 	for _, i := range d.hosts.Perm(len(d.words)) {
 		d.say(d.words[i])
 	}

@@ -14,8 +14,10 @@ import (
 
 	gw "korvane.example/korvane/api/korvane/gateway/v1"
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
+	"korvane.example/korvane/test/knownbug"
 )
 
 // The back office gives up on a hold and a revocation while the council is away, and the gateway is restarted meanwhile.
@@ -52,6 +54,59 @@ func TestAGatewaySendsHoldsAndRevocationsFromAnOutageByItself(t *testing.T) {
 	await(t, "the network to show both, and no more", func() bool {
 		s := g.statusOf("S")
 		return s.OnHoldBy == "buyer" && !s.Urgent && !call[gw.ListMandatesResponse](g, "{}").Mandates[0].Live
+	})
+}
+
+// The trade lacks cash until the hold has been given, so nothing settles it before then.
+func TestAHoldFromAShardsOutageStopsItsTrade(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "retried-hold-misses-the-cut", `has settled, though its hold was given before it was funded`, func(t *testing.T) {
+		council := localnet.All()[:protocol.Authorities]
+		divided := council[:protocol.Council.Faults()+1]
+		c := createWith(t, localnet.Options{WorkersAt: map[protocol.NodeID]int{divided[0]: 1, divided[1]: 1, divided[2]: 1}}, func(g *protocol.Genesis) {
+			g.CycleMS, g.CarryCycles, g.Shards = 2000, 1000, 1
+		})
+		c.start(0)
+		c.mint(protocol.TitleNet, bob, bond, 1)
+		m := plainMarket(c)
+		g := m.gatewayWith(ada, hung)
+		sale := m.terms(ada, 1, "1.00", `"tradeId": "S"`)
+		m.gatewayWith(bob, hung).instruct("S", "side", sale, "saved UNMATCHED")
+		g.instruct("S", "side", sale, "saved")
+
+		workers := func(do func(localnet.Process) error) {
+			for _, id := range divided {
+				worker, err := c.Process(config.WorkerID{Node: id, Worker: 1})
+				check(t, err)
+				check(t, do(worker))
+			}
+		}
+		workers(localnet.Process.Kill)
+		g.kill()
+		g = m.gatewayWith(ada, 2*time.Second)
+		if r := call[gw.InstructResponse](g, "%s", instruction("HOLD", "hold", named("S"))).Results[0]; r.Outcome != "unknown" {
+			t.Fatalf("the shard is away, and a hold gets %v", r)
+		}
+		c.mint(protocol.ReserveLedger, ada, protocol.CashName, 1_00)
+		g.kill()
+		g = m.gatewayWith(ada, hung)
+		last, began := c.Network().Due(time.Now())+2, time.Now()
+		await(t, "a whole cycle with the cash there", func() bool {
+			info, _ := c.sdk.UnconfirmedInfo(t.Context(), ours)
+			return info.ClosedCycle >= last || time.Since(began) > hung/2 // A cure may hold the cuts.
+		})
+		workers(localnet.Process.Start)
+
+		await(t, "the outage's cycles, and the hold's answer", func() bool {
+			committed, _ := c.sdk.LastCommitted(t.Context())
+			found, _ := try[gw.FindResponse](g, `{"target": `+named("HOLD")+`}`)
+			return committed > last && !slices.Contains([]string{"", "unknown"}, found.GetRecord().GetResult().GetOutcome())
+		})
+		if s := g.statusOf("S"); s.State == "settled" {
+			t.Error("the trade has settled, though its hold was given before it was funded")
+		} else if s.OnHoldBy != "buyer" {
+			t.Errorf("the trade is not on hold: %v", s)
+		}
 	})
 }
 
