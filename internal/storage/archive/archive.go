@@ -38,6 +38,7 @@ type Archive struct {
 	lasting   *index.Index
 	days      map[uint32]*index.Index // all that are on this disk, by date
 	recent    recent
+	spares    spares
 	recalling chan struct{} // has one place, for the caller of Recall that is loading
 
 	screens atomic.Bool // MayHave has been called
@@ -273,6 +274,7 @@ func (a *Archive) Seal() *Sealed {
 	defer a.mu.Unlock()
 	s := &Sealed{table: a.open, series: &a.Series}
 	a.open = &table{expected: s.table.count}
+	a.open.slots = a.spares.take(slotsFor(s.table.count))
 	a.sealed = append(a.sealed, s)
 	return s
 }
@@ -281,7 +283,10 @@ func (a *Archive) Seal() *Sealed {
 func (a *Archive) Release(s *Sealed) {
 	a.mu.Lock()
 	a.sealed = slices.DeleteFunc(a.sealed, func(other *Sealed) bool { return other == s })
+	slots := s.table.slots
+	s.table.slots = nil
 	a.mu.Unlock()
+	a.spares.give(slots)
 	a.insist(discard(s.table))
 }
 

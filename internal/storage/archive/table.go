@@ -78,10 +78,13 @@ func (t *table) mayHave(hashes []uint32, maybe []bool) {
 	}
 }
 
+func slotsFor(records int) int { return max(64, 1<<bits.Len(uint(records+records/2))) }
+
 func (t *table) put(key, value []byte) {
 	if 3*t.count >= 2*len(t.slots) {
 		old := t.slots
-		t.slots = make([]slot, max(2*len(old), 64, 1<<bits.Len(uint(t.expected+t.expected/2))))
+		t.slots = make([]slot, max(2*len(old), slotsFor(t.expected)))
+		clear(t.slots) // A page that is first read and then written faults twice.
 		for _, s := range old {
 			if s.hash != 0 {
 				t.place(s)

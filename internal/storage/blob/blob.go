@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -128,18 +129,19 @@ func (s *Store) Put(data ...[]byte) ([][32]byte, error) {
 	for i, d := range data {
 		hashes[i] = sha256.Sum256(d)
 	}
-	if err := s.put(hashes, data); err != nil {
+	if err := s.put(hashes, data, bytes.Clone); err != nil {
 		return nil, err
 	}
 	return hashes, nil
 }
 
-// PutHashed is Put for one blob that the caller has hashed itself.
+// PutHashed is Put for one blob that the caller has hashed itself. The store may keep the data, so nobody may change it afterwards.
 func (s *Store) PutHashed(hash [32]byte, data []byte) error {
-	return s.put([][32]byte{hash}, [][]byte{data})
+	return s.put([][32]byte{hash}, [][]byte{data}, slices.Clip)
 }
 
-func (s *Store) put(hashes [][32]byte, data [][]byte) error {
+// put caches what keep makes of each blob.
+func (s *Store) put(hashes [][32]byte, data [][]byte, keep func([]byte) []byte) error {
 	for _, d := range data {
 		if len(d) > MaxSize {
 			return fmt.Errorf("blob of %d bytes is longer than %d", len(d), MaxSize)
@@ -182,7 +184,7 @@ func (s *Store) put(hashes [][32]byte, data [][]byte) error {
 		return err
 	}
 	for _, e := range fresh {
-		s.recent.add(e)
+		s.recent.add(entry{hash: e.hash, data: keep(e.data)})
 	}
 	return nil
 }

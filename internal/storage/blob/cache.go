@@ -1,9 +1,6 @@
 package blob
 
-import (
-	"bytes"
-	"sync"
-)
+import "sync"
 
 const (
 	cacheSize = 32 << 20
@@ -11,7 +8,7 @@ const (
 	cacheOverhead = 160
 )
 
-// cache holds copies of the small blobs most recently written.
+// cache holds the small blobs most recently written.
 type cache struct {
 	mu    sync.RWMutex
 	blobs map[[32]byte][]byte
@@ -27,7 +24,7 @@ func (c *cache) get(hash [32]byte) ([]byte, bool) {
 }
 
 func (c *cache) add(e entry) {
-	data := bytes.Clone(e.data)
+	data := e.data
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, ok := c.blobs[e.hash]; ok {

@@ -17,6 +17,8 @@ type questions struct {
 	// These are in the order of the tags. Lines says where each key's line is in the filters of the run at hand.
 	probes []probe
 	lines  []int
+	// fetched has copies of some of those lines.
+	fetched [atOnce][lineSize]byte
 }
 
 func (q *questions) key(number uint64) []byte { return q.keys[int(number)*q.keySize:][:q.keySize] }
@@ -69,7 +71,7 @@ func (r *run) screen(q *questions, maybe []bool) (err error) {
 
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer r.catchFault(&err)
-	var lines [atOnce][lineSize]byte
+	lines := &q.fetched
 	for first := 0; first < len(q.lines); first += atOnce {
 		some := q.lines[first:min(first+atOnce, len(q.lines))]
 		for i, offset := range some {
