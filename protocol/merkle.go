@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"korvane.example/korvane/protocol/hashes"
 )
@@ -71,11 +73,21 @@ func appendPair(b []byte, level []Hash, pair int) []byte {
 
 // rootOf returns the root of the tree over at least one leaf, and keeps none of its levels.
 func rootOf(leaves []Hash) Hash {
-	level := levelAbove(leaves)
-	for len(level) > 1 {
-		level = raise(level, level)
+	room := levels.Get().(*[]Hash)
+	defer levels.Put(room)
+	*room = slices.Grow((*room)[:0], (len(leaves)+1)/2)
+	level := raise((*room)[:cap(*room)], leaves)
+	return SubtreeRoots(level, bits.Len(uint(len(level)-1)))[0]
+}
+
+var levels = sync.Pool{New: func() any { return new([]Hash) }}
+
+// SubtreeRoots returns the level of a [Tree] that lies so far above some leaves, and writes it over them.
+func SubtreeRoots(leaves []Hash, height int) []Hash {
+	for range height {
+		leaves = raise(leaves, leaves)
 	}
-	return level[0]
+	return leaves
 }
 
 // With returns the tree that has other leaves in some places, which rise. It hashes only the paths from those, and leaves this tree as it is.

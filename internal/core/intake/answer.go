@@ -6,7 +6,6 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
-	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
@@ -83,7 +82,7 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 	a.batch = batch
 	a.earliest, a.latest = s.net.Window(s.closed + 1)
 	a.lifted = s.liftsSince(batch.Came.Cycle)
-	a.saved = savedBatch{first: s.saved, height: height, mandates: s.governance.Mandates().Changes(), terms: make([]netting.Obligation, 0, batch.Len())}
+	a.saved = savedBatch{first: s.saved, height: height, mandates: s.governance.Mandates().Changes(), terms: batch.terms[:0], borrowed: true}
 	a.filing = Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}, passedAnswers: a.filing.passedAnswers[:0]}
 	a.indexes = a.indexes[:0]
 	a.unusual = a.unusual[:0]
@@ -129,7 +128,7 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 		}
 	}
 
-	result.Tree = a.batch.treeOf(result.Answers, s.Open(), a.unusual)
+	result.Tree, result.Claim.Root = a.batch.treeOf(result.Answers, s.Open(), a.unusual)
 	s.noOps.charge(a.batch.Origin, result.Saved, a.filing.Shaped)
 	s.file(a, data, &result)
 	a.batch = nil
@@ -198,16 +197,17 @@ func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search)
 	}
 }
 
-// file records an answered batch under the next number, and fills in its claim.
+// file records an answered batch under the next number, and fills in the rest of its claim.
 func (s *Shard) file(a *answering, data []byte, result *Answered) {
 	a.filing.Count = uint32(len(a.saved.terms))
-	summary := a.filing.summary(result.Tree)
+	summary := a.filing.summary(protocol.TreeHead{Size: uint64(len(result.Answers)), Root: result.Claim.Root})
 	a.filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
 	result.First = a.filing.First
 	result.End = PartRef(a.filing.First, len(a.saved.terms))
 	s.open.last++
 	s.writeEvents(keyBatchEvents, s.open.last)
-	result.Claim = result.Tree.Claim(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
+	result.Claim.Slot = protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last}
+	result.Claim.Count = uint32(len(result.Answers))
 	l := a.layout()
 	s.records.KeepReadable(l.blob, s.fileSides(a.batch, data, l))
 	a.scratch = l.append(a.scratch[:0])

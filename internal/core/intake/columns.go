@@ -19,7 +19,7 @@ import (
 type columns struct {
 	data      []byte
 	usualDate protocol.Date
-	// These have one entry for each row. The terms are set only for plain ones.
+	// These have one entry for each row.
 	terms  []netting.Obligation
 	places []rowPlace
 	others []Row
@@ -149,6 +149,7 @@ func (c *columns) readRows(net *protocol.Network, count, start, end int, signatu
 			break
 		}
 		at = start + general.offset()
+		c.terms[i] = row.Whole()
 		named = named && row.named(net)
 		switch {
 		case row.Signatures == nil:

@@ -19,11 +19,28 @@ type savedBatch struct {
 	mandates uint64
 	terms    []netting.Obligation
 	runs     []Run
+	// borrowed says that terms is the start of the batch's own column, as it is for as long as each row has saved just itself. Nobody may write to it then.
+	borrowed bool
+}
+
+func (b *savedBatch) push(terms *netting.Obligation) {
+	if count := len(b.terms); b.borrowed {
+		if count < cap(b.terms) && b.terms[:count+1][count] == *terms {
+			b.terms = b.terms[:count+1]
+			return
+		}
+		b.terms = append(make([]netting.Obligation, 0, cap(b.terms)), b.terms...)
+		b.borrowed = false
+	}
+	b.terms = append(b.terms, *terms)
 }
 
 // add appends the obligations that a row makes.
 func (b *savedBatch) add(row *Row) {
-	b.terms = row.AppendParts(b.terms)
+	var room [2]netting.Obligation
+	for _, part := range row.AppendParts(room[:0]) {
+		b.push(&part)
+	}
 	run := Run{Height: b.height, Venue: row.bundledBy(), Timing: row.Timing, Cancelled: row.Kind == protocol.CancellationRow && row.Timing.Dated(), Count: row.PartCount()}
 	run.Timing.AcceptByMS = 0
 	run.Timing.Kind = protocol.Sale
@@ -40,7 +57,7 @@ func (b *savedBatch) add(row *Row) {
 
 // extend appends an obligation that came just as the last did.
 func (b *savedBatch) extend(terms *netting.Obligation) {
-	b.terms = append(b.terms, *terms)
+	b.push(terms)
 	b.runs[len(b.runs)-1].Count++
 }
 

@@ -32,8 +32,8 @@ type Filing struct {
 	hashes []protocol.Hash
 }
 
-func (f *Filing) summary(answers protocol.Tree) protocol.BatchSummary {
-	return protocol.BatchSummary{Answers: answers.Head(), First: f.First.Index, Passed: f.Passed, Shaped: f.Shaped}
+func (f *Filing) summary(answers protocol.TreeHead) protocol.BatchSummary {
+	return protocol.BatchSummary{Answers: answers, First: f.First.Index, Passed: f.Passed, Shaped: f.Shaped}
 }
 
 // justUnmatched is all that a brief filing has of the commonest answer to a row that is passed. No reason is so long, so no other answer begins with it.

@@ -83,7 +83,7 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 		leaves[i] = protocol.Leaf(item)
 	}
 	answers := protocol.NewTree(leaves)
-	summary := filing.summary(answers)
+	summary := filing.summary(answers.Head())
 	if row < 0 || summary.Leaf() != filing.hashes[0] {
 		return protocol.RowProof{}, errors.New("the batch does not match its filing")
 	}

@@ -61,7 +61,8 @@ type Answered struct {
 	Claim  protocol.Claim
 	// Answers may be shared with other batches, so nobody may change them.
 	Answers []protocol.Answer
-	Tree    protocol.Tree
+	// Tree may be nil after [Prepared.ForeseeRoot].
+	Tree protocol.Tree
 	// Saved says, for each row, whether it saved an obligation, a cancellation or a one-sided row for the first time.
 	Saved []bool
 	// The obligations that it saved have the positions from First up to, and without, End.

@@ -121,7 +121,7 @@ func (k *keeper) passStages(data []byte, stage func(name string, work func())) {
 			k.Fatal("the batch is not sound")
 		}
 	})
-	stage("tree", func() { p.Foresee(1) })
+	stage("tree", func() { p.ForeseeRoot(1) })
 	k.TakePreparedFrom(func(protocol.Hash) *intake.Prepared { return p })
 	stage("shard", func() {
 		answered := k.Apply(0, []machine.Entry{{Attestation: protocol.Attestation{Claim: intake.StoredClaim(0, 0, hash)}, Items: [][]byte{data}}})

@@ -245,7 +245,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		return nil
 	}
 	if shelved {
-		defer func() { batch.Foresee(d.closed.Load() + 1) }() // The shard's one thread would have to otherwise.
+		defer func() { batch.ForeseeRoot(d.closed.Load() + 1) }() // The shard's one thread would have to otherwise.
 	}
 	if spare || overtaken.Load() || d.bequeath(ctx, a.data) != nil {
 		w.forget(a.hash)
