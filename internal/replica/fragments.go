@@ -59,16 +59,43 @@ func fragmentOf(b machine.Bulletin, signer protocol.NodeID) (_ fragment, ok bool
 	if bytes := size(b.Items); bytes <= maxAttached || bytes > group.Quorum()*maxFragment {
 		return fragment{}, false
 	}
-	whole := wire.AppendChunks(nil, b.Items)
-	shards, err := codes()[group].Split(whole)
-	if err == nil && signer.Index() >= group.Quorum() {
-		err = codes()[group].Encode(shards)
+	pieces := [][]byte{wire.AppendUint(nil, len(b.Items))} // Together they are the encoding of the items.
+	for _, item := range b.Items {
+		pieces = append(pieces, wire.AppendUint(nil, len(item)), item)
 	}
-	if err != nil {
-		panic(err) // Neither fails for data that is not empty.
+	own := shardOf(pieces, group, signer.Index())
+	return fragment{claim: b.Claim, size: size(pieces), data: own}, len(own) <= maxFragment
+}
+
+// shardOf returns one shard of the code of some pieces. It does not join them, since a cycle waits for every fresh page that it touches.
+func shardOf(pieces [][]byte, group protocol.Group, index int) []byte {
+	length := (size(pieces) + group.Quorum() - 1) / group.Quorum()
+	shards := make([][]byte, group.Size())
+	for i := range shards {
+		if i == index || min(i, index) >= group.Quorum() { // The library adds to all the parity at once.
+			shards[i] = make([]byte, length)
+		}
 	}
-	own := shards[signer.Index()]
-	return fragment{claim: b.Claim, size: len(whole), data: own}, len(own) <= maxFragment
+	at, parity := 0, make([][]byte, group.Size()-group.Quorum())
+	for _, piece := range pieces {
+		for len(piece) > 0 {
+			shard, start := at/length, at%length
+			run := piece[:min(len(piece), length-start)]
+			if shard == index {
+				copy(shards[index][start:], run)
+			} else if index >= group.Quorum() {
+				for i := range parity {
+					parity[i] = shards[group.Quorum()+i][start : start+len(run)]
+				}
+				if err := codes()[group].EncodeIdx(run, shard, parity); err != nil {
+					panic(err) // It fails only for shards that are empty, or differ in length.
+				}
+			}
+			piece = piece[len(run):]
+			at += len(run)
+		}
+	}
+	return shards[index]
 }
 
 // sendFragment goes by the lane of the shares, so whoever has a node's share has its fragment.
