@@ -371,9 +371,12 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 		return err
 	}
 	entries := loaded.Entries
-	for _, e := range entries {
+	for i, e := range entries {
 		n.Attester.trace("ordered", e.Claim.Slot, "state_machine", f.name)
 		n.Orderer.arrived(e.Claim.Slot)
+		if inbox := n.Attester.inboxes[streamOf(e.Claim.Slot)]; inbox != nil {
+			entries[i].Prepared = inbox.takePrepared(e.Claim)
+		}
 	}
 	var out Out
 	if err := f.work(ctx, &out); err != nil { // A restored state machine may need a job before its first block.

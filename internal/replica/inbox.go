@@ -31,6 +31,7 @@ type Inbox struct {
 	stream  protocol.Slot
 	records machine.Records
 	fetch   chan protocol.Attestation // the next entry, when it takes slow work
+	prepare func(items [][]byte) any  // see PrepareWith
 
 	mu       sync.Mutex
 	taken    uint64 // the last number that the state machine has taken
@@ -51,6 +52,7 @@ type Inbox struct {
 	// fetching is the last claim whose items were looked for, and stopFetching ends that. stopped is the last for which it was called.
 	fetching, stopped protocol.Claim
 	stopFetching      func()
+	preparation       preparation
 }
 
 // A long claim keeps out others for its number for firstLongWait, and each successor for twice as long, up to maxLongWait.
@@ -217,6 +219,9 @@ func (in *Inbox) Taken(number uint64) {
 		if f.claim.Number <= number {
 			in.fragments[signer] = fragment{}
 		}
+	}
+	if in.preparation.claim.Number <= number {
+		in.preparation = preparation{}
 	}
 	in.mu.Unlock()
 	in.pump()
@@ -469,6 +474,9 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 		in.refuse(s, manifests.Size(), retryAt)
 	}
 	in.mu.Unlock()
+	if allowed && items != nil {
+		in.beginPreparing(s, items)
+	}
 	switch {
 	case !allowed:
 		return nil

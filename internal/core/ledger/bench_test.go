@@ -137,3 +137,26 @@ func BenchmarkLedger(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLockAfterARush sends all the legs ahead, and then a lock that changes a third of them. It is prepared while it would be stored and ordered.
+func BenchmarkLockAfterARush(b *testing.B) {
+	m := newMarket(6000, 100_000, 100, 30)
+	draft := protocol.Part{Legs: m.legs}
+	part := protocol.Part{Staged: draft.Root(), Legs: slices.DeleteFunc(slices.Clone(m.legs), func(l protocol.Leg) bool { return l.Account.Asset()%3 != 0 })}
+	var prepare, lock []time.Duration
+	for b.Loop() {
+		p := protocol.Proposal{Cycle: m.Settled() + 1, Attempt: 1, Previous: m.previous, Bonds: part.Root()}
+		m.previous = m.Net.ProposalDigest(&p)
+		m.instruct(protocol.Stage{Part: draft})
+		instruction := cast.Instruction(titleNet, m.Taken()+1, protocol.Lock{Proposal: p, Part: part})
+		entry := machine.Entry{Attestation: protocol.Attestation{Claim: instruction.Claim}, Items: instruction.Items}
+		prepare = append(prepare, timed(func() { entry.Prepared = ledger.Prepare(m.Net, titleNet, entry.Items) }))
+		lock = append(lock, timed(func() { m.Apply(m.Version()+1, []machine.Entry{entry}) }))
+		m.instruct(protocol.Certificate{Digest: m.previous, Verdict: protocol.Commit})
+		m.File()
+	}
+	for name, took := range map[string][]time.Duration{"prepare-ms": prepare, "lock-ms": lock} {
+		slices.Sort(took)
+		b.ReportMetric(took[len(took)/2].Seconds()*1000, name)
+	}
+}

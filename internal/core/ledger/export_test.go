@@ -9,4 +9,6 @@ func (l *Ledger) SetMaxAccounts(accounts int) { l.maxAccounts = accounts }
 func (l *Ledger) SetIssuerQuota(weight uint64) { l.issuerQuota = weight }
 
 // Lock carries out that step without a council.
-func (l *Ledger) Lock(step protocol.Lock) { l.lock(step) }
+func (l *Ledger) Lock(step protocol.Lock) {
+	l.lock(&step.Proposal, surveyOf(l.net, l.group, step.Part))
+}

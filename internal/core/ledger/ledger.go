@@ -131,11 +131,11 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 			}
 		} else if l.settled > settledBefore && l.net.EndsBlocksAtCommits() {
 			e.Postpone()
-		} else if steps, ok := l.read(e); ok && len(receipts) > 0 && l.replaysACommit(steps) {
+		} else if in, ok := l.read(e); ok && len(receipts) > 0 && l.replaysACommit(in.steps) {
 			e.Postpone()
 		} else if ok {
 			machine.Take(l.records, e.Attestation)
-			receipts = append(receipts, l.carryOut(steps))
+			receipts = append(receipts, l.carryOut(in))
 			assert(l.taken == e.Claim.Number, "instructions are taken in the order of their numbers")
 		} else {
 			e.Ignore()
@@ -149,38 +149,31 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 
 // read drops, with no receipt and no number used, an instruction that is out of
 // turn, or whose legs or amendments are not the ones approved. A relayer cannot cause an abort.
-func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
+func (l *Ledger) read(e machine.Entry) (instruction, bool) {
 	if e.Claim.Number != l.taken+1 || l.Dismissed(e.Epoch) {
-		return nil, false
+		return instruction{}, false
 	}
-	steps := make([]protocol.Step, len(e.Items))
-	for i, item := range e.Items {
-		var err error
-		steps[i], err = wire.Parse(item, protocol.ReadStep)
-		if err != nil {
-			return nil, false
-		}
-		if lock, ok := steps[i].(protocol.Lock); ok && lock.PartIn(item).Root() != lock.Proposal.Root(l.group) {
-			return nil, false
-		}
+	in, prepared := e.Prepared.(instruction)
+	if !prepared {
+		in = readInstruction(l.net, l.group, e.Items)
 	}
-	return steps, l.permits(steps)
+	return in, !in.malformed && l.permits(in.steps)
 }
 
-func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
+func (l *Ledger) carryOut(in instruction) machine.Bulletin {
 	var report protocol.Report
 	var asked question
 	aborted := false
 	l.beginInstruction()
-	for _, step := range steps {
+	for i, step := range in.steps {
 		var result protocol.Result
 		switch step := step.(type) {
 		case protocol.Stage:
-			l.stage(step.Part.Root(), step.Part)
+			l.stage(step.Part.Root(), l.current(in.surveys[i]))
 			continue
 		case protocol.Lock:
 			asked.locks = true
-			result, asked.short = l.lock(step)
+			result, asked.short = l.lock(&step.Proposal, l.current(in.surveys[i]))
 		case protocol.Reserve:
 			result = l.reserveAgain(&step.Request)
 		case protocol.Split:

@@ -10,8 +10,7 @@ import (
 // lock locks all the debits or none. It checks everything that could ever stand
 // in the way of a commit, because after "locked" nothing may. It also returns the accounts
 // that have less than their debit or their cover, so that the council learns their true balances.
-func (l *Ledger) lock(step protocol.Lock) (protocol.Result, []protocol.Account) {
-	p, part := &step.Proposal, step.Part
+func (l *Ledger) lock(p *protocol.Proposal, part survey) (protocol.Result, []protocol.Account) {
 	result := protocol.Result{Digest: l.net.ProposalDigest(p), Outcome: protocol.Refused}
 	legs, overdrawn, ok := l.buildOnStage(part)
 	if _, decided := l.Verdict(p.Cycle, p.Attempt); decided || l.pending != nil || p.Cycle != l.settled+1 || p.Previous != l.previous {
@@ -24,7 +23,7 @@ func (l *Ledger) lock(step protocol.Lock) (protocol.Result, []protocol.Account) 
 	if !ok {
 		return result, nil
 	}
-	if balanced(part.Legs) && l.grants(len(overdrawn) == 0, legs.of) {
+	if part.balanced && l.grants(len(overdrawn) == 0, legs.of) {
 		l.pending.locked = true
 		l.pending.legs = legs
 		result.Outcome = protocol.Locked
@@ -58,14 +57,14 @@ func (b *books) cover(asked []protocol.Leg) (held spread, short []protocol.Accou
 }
 
 // wellFormed reports whether all the accounts exist, and no cover is negative.
-func (l *Ledger) wellFormed(part protocol.Part) bool {
+func wellFormed(net *protocol.Network, group protocol.Group, part protocol.Part) bool {
 	for _, leg := range part.Legs {
-		if !l.net.Holds(l.group, leg.Account) {
+		if !net.Holds(group, leg.Account) {
 			return false
 		}
 	}
 	for _, cover := range part.Cover {
-		if !l.net.Holds(l.group, cover.Account) || cover.Amount < 0 {
+		if !net.Holds(group, cover.Account) || cover.Amount < 0 {
 			return false
 		}
 	}

@@ -31,9 +31,9 @@ func (s *stage) watch(a protocol.Account, free int64) {
 func (b *books) Staged() protocol.Hash { return b.staged.root }
 
 // stage adds a part to the staged legs, or begins them afresh. If it cannot, none are left, and a lock that builds on them is refused.
-func (l *Ledger) stage(root protocol.Hash, part protocol.Part) {
+func (l *Ledger) stage(root protocol.Hash, part survey) {
 	legs, overdrawn, ok := l.buildOnStage(part)
-	if !ok || l.pending != nil || !balanced(part.Legs) || legs.count > l.maxAccounts {
+	if !ok || l.pending != nil || !part.balanced || legs.count > l.maxAccounts {
 		return
 	}
 	l.staged = stage{root: root, legs: l.gather(legs.count, legs.of), overdrawn: make(map[protocol.Account]bool, len(overdrawn))}
@@ -44,22 +44,23 @@ func (l *Ledger) stage(root protocol.Hash, part protocol.Part) {
 
 // buildOnStage returns all the legs that a part stands for, and the accounts that they would overdraw. It uses up the stage.
 // It fails if the part names another stage or an unknown account, or takes a leg out of range.
-func (l *Ledger) buildOnStage(part protocol.Part) (legs movement, overdrawn []protocol.Account, ok bool) {
+func (l *Ledger) buildOnStage(part survey) (legs movement, overdrawn []protocol.Account, ok bool) {
 	var base stage
 	if part.Staged != (protocol.Hash{}) {
 		base = l.staged
 	}
 	l.staged = stage{}
-	if base.root != part.Staged || !l.wellFormed(part) {
+	if base.root != part.Staged || !part.wellFormed {
 		return movement{}, nil, false
 	}
-	legs = movement{staged: base.legs, rest: spreadOut(part.Legs, len(l.portfolios))}
+	legs = movement{staged: base.legs, rest: part.byMember}
 	short := make(spread, len(l.portfolios))
 	var added atomic.Int64
 	var wrapped atomic.Bool
 	eachMember(len(short), len(part.Legs), func(m protocol.Member) {
 		member, staged := l.portfolio(m), base.legs.of(m)
 		more := 0
+		debits := make([]protocol.Leg, 0, lookupsAtOnce)
 		for _, leg := range legs.rest[m] {
 			staged = staged[sorted.Gallop(0, len(staged), func(i int) bool { return staged[i].Account >= leg.Account }):]
 			// An account that could meet its staged leg can meet a smaller debit.
@@ -75,10 +76,15 @@ func (l *Ledger) buildOnStage(part protocol.Part) (legs movement, overdrawn []pr
 			if leg.Amount != 0 {
 				more++
 			}
-			if doubtful && leg.Amount < 0 && member.free(leg.Account.Asset()) < -leg.Amount {
-				short[m] = append(short[m], leg)
+			if doubtful && leg.Amount < 0 {
+				debits = append(debits, leg)
+			}
+			if len(debits) == lookupsAtOnce {
+				short[m] = member.appendShort(short[m], debits)
+				debits = debits[:0]
 			}
 		}
+		short[m] = member.appendShort(short[m], debits)
 		added.Add(int64(more))
 	})
 	legs.count = base.legs.count() + int(added.Load())
@@ -89,6 +95,23 @@ func (l *Ledger) buildOnStage(part protocol.Part) (legs movement, overdrawn []pr
 	}
 	slices.Sort(overdrawn)
 	return legs, sorted.Union(overdrawn, accountsOf(short.byAccount())), !wrapped.Load()
+}
+
+// lookupsAtOnce is how many balances are looked up in a loop that does nothing else. The processor then waits for several of them together.
+const lookupsAtOnce = 64
+
+// appendShort appends those of up to lookupsAtOnce debits that the member cannot meet.
+func (h *portfolio) appendShort(short, debits []protocol.Leg) []protocol.Leg {
+	var free [lookupsAtOnce]int64
+	for i, leg := range debits {
+		free[i] = h.free(leg.Account.Asset())
+	}
+	for i, leg := range debits {
+		if free[i] < -leg.Amount {
+			short = append(short, leg)
+		}
+	}
+	return short
 }
 
 // appendStage ends a snapshot. It adds nothing unless legs are staged, and so nothing in version 1.
@@ -105,6 +128,6 @@ func (l *Ledger) readStage(r *wire.Reader) {
 		return
 	}
 	root := protocol.Hash(r.Hash())
-	l.stage(root, protocol.Part{Legs: l.readLegs(r)})
+	l.stage(root, surveyOf(l.net, l.group, protocol.Part{Legs: l.readLegs(r)}))
 	r.Require(l.staged.root != protocol.Hash{})
 }

@@ -27,7 +27,7 @@ func TestAPaymentIsPutOffUnlessTheNextReceiptCanNameIt(t *testing.T) {
 	l.trace.Payments = make([]protocol.PaymentTag, protocol.MaxTracedPayments)
 	wantPutOff([4]bool{true, true, true, true})
 
-	receipt := l.carryOut([]protocol.Step{protocol.Inquiry{}})
+	receipt := l.carryOut(instruction{steps: []protocol.Step{protocol.Inquiry{}}})
 	if !(protocol.ReceiptLimit{Traced: true}).Allows(len(receipt.Items), len(receipt.Items[0])) {
 		t.Error("the council would not take a receipt with a full trace")
 	}

@@ -19,6 +19,8 @@ type Entry struct {
 	// Stored stands in for items that are too long for the log. It says that a quorum of this group has
 	// their [Manifests] as one blob, and each chunk as another.
 	Stored *protocol.Attestation
+	// Prepared, unless nil, is what the state machine's package has made of the items in advance. It only saves time, and is not encoded.
+	Prepared any
 
 	effect *effect // set by Load
 }

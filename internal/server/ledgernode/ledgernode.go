@@ -53,6 +53,7 @@ func Run(ctx context.Context, options replica.Options) error {
 	}
 	n.Attester.Publishes(protocol.Receipt, int(n.Group), p.books.Records())
 	p.instructions = n.Inbox(protocol.Instruction, n.Group, p.books.Records())
+	p.instructions.PrepareWith(func(items [][]byte) any { return ledger.Prepare(n.Net(), n.Group, items) })
 	p.timekeeper, err = newTimekeeper(n, p.books)
 	if err != nil {
 		return err
