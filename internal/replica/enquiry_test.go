@@ -75,16 +75,16 @@ func distantRegistrar(c *cast.Cast, id protocol.NodeID, keys config.Keys, fatal 
 	for seat := range protocol.NodeID(protocol.Nodes) {
 		conf.PeerAddresses[seat] = seat.String()
 	}
-	read := func(ctx context.Context, address string) (transport.Notice, error) {
+	read := func(ctx context.Context, address string) (transport.Announcement, error) {
 		seat, err := protocol.ParseNodeID(address)
 		if err != nil || seat == protocol.TitleNet.Node(0) {
 			<-ctx.Done()
-			return transport.Notice{}, ctx.Err()
+			return transport.Announcement{}, ctx.Err()
 		}
 		if err := idle.For(ctx, distantEnquiry); err != nil {
-			return transport.Notice{}, err
+			return transport.Announcement{}, err
 		}
-		return transport.Notice{Key: c.Net.Node(seat).LinkKey, Genesis: c.Net.ID, Body: protocol.News{}.Append(wire.AppendUint(nil, 1))}, nil
+		return transport.Announcement{Key: c.Net.Node(seat).LinkKey, Genesis: c.Net.ID, Body: protocol.News{}.Append(wire.AppendUint(nil, 1))}, nil
 	}
 	return newRegistrar(&Self{Options: Options{Config: conf, Enquire: read, Links: unlinked{}, Fatal: fatal}, ID: id, Group: id.Group()}, nil, nil)
 }

@@ -57,14 +57,14 @@ func TestAHeadIsComparedThoughItsBlockIsPruned(t *testing.T) {
 	}
 }
 
-type noticeBoard struct {
+type announcementBoard struct {
 	unlinked
-	notice *[]byte
+	announcement *[]byte
 }
 
-func (b noticeBoard) Post(notice []byte) { *b.notice = notice }
+func (b announcementBoard) Post(announcement []byte) { *b.announcement = announcement }
 
-// The next handover goes by these notices.
+// The next handover goes by these announcements.
 func TestANodeClaimsNoHandoverThatItsHeadsHaveNotBeenCarriedThrough(t *testing.T) {
 	t.Parallel()
 	log := loneLog(t, []byte("handover"))
@@ -74,13 +74,13 @@ func TestANodeClaimsNoHandoverThatItsHeadsHaveNotBeenCarriedThrough(t *testing.T
 	for version, want := range map[int]uint32{2: 1, 3: 0} {
 		c := cast.New(func(g *protocol.Genesis) { g.Version = version })
 		c.Succeed(protocol.TitleNet.Node(0))
-		var notice []byte
+		var announcement []byte
 		r := distantRegistrar(c, protocol.TitleNet.Node(3), config.Keys{}, nil)
-		r.Links, r.consensusLog, r.roster = noticeBoard{notice: &notice}, log, c.Net.Roster()
+		r.Links, r.consensusLog, r.roster = announcementBoard{announcement: &announcement}, log, c.Net.Roster()
 		r.heads = heads.New(heads.Config{Self: r.ID, Links: r.Links}, heads.Saved{})
 		r.ready.Store(true)
 		r.steerLog()
-		if posted := readNotice(wire.NewReader(notice)); posted.deciding != want || posted.passed != 1 {
+		if posted := readAnnouncement(wire.NewReader(announcement)); posted.deciding != want || posted.passed != 1 {
 			t.Errorf("under version %d it claims epoch %d for the next handover, and %d for a retired node", version, posted.deciding, posted.passed)
 		}
 	}

@@ -17,9 +17,9 @@ func TestANodeWithNoLinkIsAskedWhereItHasMoved(t *testing.T) {
 	m.Signature = c.SignAs("successor 0", c.Net.MoveDigest(m))
 	c.Net.LearnMove(m)
 	var asked string
-	read := func(_ context.Context, address string) (transport.Notice, error) {
+	read := func(_ context.Context, address string) (transport.Announcement, error) {
 		asked = address
-		return transport.Notice{}, transport.ErrDown
+		return transport.Announcement{}, transport.ErrDown
 	}
 	(&enquirer{read: read, config: &config.Node{ID: protocol.TitleNet.Node(0), Network: c.Net, PeerAddresses: make([]string, protocol.Nodes)}}).enquire(t.Context(), seat)
 	if asked != m.PeerAddress {

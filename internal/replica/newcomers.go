@@ -41,7 +41,7 @@ func (r *Registrar) awaitsNewcomer(ctx context.Context, g protocol.Group) bool {
 	if seat == r.ID {
 		return !r.Ready()
 	}
-	posted, _ := r.notices.askBriefly(ctx, seat) // watchNewcomers has the patience for a distant one.
+	posted, _ := r.announcements.askBriefly(ctx, seat) // watchNewcomers has the patience for a distant one.
 	return posted.deciding < since
 }
 
@@ -72,7 +72,7 @@ func (r *Registrar) watchNewcomers(ctx context.Context) error {
 		var encoded []byte
 		changed := false
 		for _, g := range protocol.Groups {
-			if seat, since, due := r.newcomer(g); due && seat != r.ID && r.Links.Alive(int(seat)) && r.notices.ask(ctx, seat).deciding >= since {
+			if seat, since, due := r.newcomer(g); due && seat != r.ID && r.Links.Alive(int(seat)) && r.announcements.ask(ctx, seat).deciding >= since {
 				r.arrivals[g].Store(since)
 				changed = true
 			}

@@ -15,8 +15,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// recoveryMark, and then an epoch, is the name of a folder. It says that the data folder's history goes on from that epoch's recovery.
-const recoveryMark = "recovery-"
+// recoveryMarker, and then an epoch, is the name of a folder. It says that the data folder's history goes on from that epoch's recovery.
+const recoveryMarker = "recovery-"
 
 // findRecovery returns the epoch of the recovery from which the folder's history goes on, or 0. It marks a new folder with the group's latest.
 func (f *DataFolder) findRecovery() (marked uint32, _ error) {
@@ -40,9 +40,9 @@ func (f *DataFolder) findRecovery() (marked uint32, _ error) {
 	return marked, nil // Its node is retired, and is about to say so, or the folder is only being read.
 }
 
-// markRecovery puts a file in the mark, since some backups drop empty folders.
+// markRecovery puts a file in the marker, since some backups drop empty folders.
 func markRecovery(dataDir string, epoch uint32) error {
-	path := filepath.Join(dataDir, fmt.Sprint(recoveryMark, epoch), "keep")
+	path := filepath.Join(dataDir, fmt.Sprint(recoveryMarker, epoch), "keep")
 	if epoch == 0 {
 		return nil
 	}
@@ -55,7 +55,7 @@ func markRecovery(dataDir string, epoch uint32) error {
 func markedRecovery(dataDir string) (epoch uint32, _ error) {
 	entries, err := vfs.ReadDir(dataDir)
 	for _, e := range entries {
-		_, _ = fmt.Sscanf(e.Name(), recoveryMark+"%d", &epoch) // Any other name leaves it alone.
+		_, _ = fmt.Sscanf(e.Name(), recoveryMarker+"%d", &epoch) // Any other name leaves it alone.
 	}
 	return epoch, err
 }

@@ -28,9 +28,9 @@ const outgoingValidator = protocol.Nodes
 // ErrRetired is wrapped by the fatal error of a node whose seat has gone to other keys.
 var ErrRetired = errors.New("this node has been replaced")
 
-// A notice is what a node tells anyone who asks at its peer port. That is how a node
+// An announcement is what a node tells anyone who asks at its peer port. That is how a node
 // with no links finds out why it has none.
-type notice struct {
+type announcement struct {
 	// deciding is the epoch whose validators decide the next block of its log, or 0 until it has
 	// caught up. Its heads must also be [heads.Guard.Carried] so far. Nothing but its own signature proves this.
 	deciding uint32
@@ -39,12 +39,12 @@ type notice struct {
 	news   protocol.News
 }
 
-// notCarried is a bit in a notice's epoch, which says that only its log has come so far.
+// notCarried is a bit in an announcement's epoch, which says that only its log has come so far.
 const notCarried = 1 << 31
 
-func readNotice(r *wire.Reader) notice {
+func readAnnouncement(r *wire.Reader) announcement {
 	epoch := r.Uint32()
-	posted := notice{passed: epoch &^ notCarried, news: protocol.ReadNews(r)}
+	posted := announcement{passed: epoch &^ notCarried, news: protocol.ReadNews(r)}
 	if epoch == posted.passed {
 		posted.deciding = epoch
 	}
@@ -75,7 +75,7 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	notices := &enquirer{config: c, read: enquireFrom(c)}
+	announcements := &enquirer{config: c, read: enquireFrom(c)}
 	for turn := 0; ; turn++ {
 		if _, listed := c.HoldsSeat(); listed {
 			return nil
@@ -84,7 +84,7 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 			log.Info("waiting for the authorities to give the seat to this node's keys", "epoch", c.Network.Epoch())
 		}
 		// A handover proves itself, so any seat's address will do, this node's own included.
-		asking.Go(func() { notices.ask(ctx, protocol.NodeID(turn%protocol.Nodes)) })
+		asking.Go(func() { announcements.ask(ctx, protocol.NodeID(turn%protocol.Nodes)) })
 		if idle.For(ctx, RetryInterval/2) != nil {
 			return ctx.Err()
 		}
@@ -101,11 +101,11 @@ type Registrar struct {
 	// Offers has a handover that the council wants a ledger to countersign. It is offered again and again.
 	Offers chan protocol.Handover
 
-	attester *Attester
-	evidence *EvidenceFile
-	notices  enquirer
-	arrivals arrivals
-	forgets  []func(peer int) // fixed before the node runs
+	attester      *Attester
+	evidence      *EvidenceFile
+	announcements enquirer
+	arrivals      arrivals
+	forgets       []func(peer int) // fixed before the node runs
 
 	consensusLog *resumedLog // nil at a node with a mirror
 	news         chan struct{}
@@ -117,14 +117,14 @@ type Registrar struct {
 	forgotten atomic.Pointer[protocol.Roster]
 
 	roster *protocol.Roster // the last that the node has acted on
-	posted [3]uint32        // the epochs by which the notice was chosen
+	posted [3]uint32        // the epochs by which the announcement was chosen
 	hosted transport.Peer   // the outgoing validator
 }
 
 // newRegistrar must come before the log is opened.
 func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile) *Registrar {
 	r := &Registrar{Self: n, attester: attester, evidence: evidence, news: make(chan struct{}, 1), Offers: make(chan protocol.Handover, 1)}
-	r.notices = enquirer{config: n.Config, read: n.Enquire, standsAlone: r.standsAlone}
+	r.announcements = enquirer{config: n.Config, read: n.Enquire, standsAlone: r.standsAlone}
 	r.roster, _ = n.Net().RosterOf(0)
 	r.forgotten.Store(r.roster)
 	n.Links.Handle(TopicHandovers, func(_ int, msg []byte) { r.hear(msg) })
@@ -397,7 +397,7 @@ func (r *Registrar) outgoing(epoch uint32) transport.Peer {
 // askAround asks each peer in turn for handovers, in case the news was lost. A node with a mirror
 // asks its source, for as long as that answers.
 func (r *Registrar) askAround(ctx context.Context) error {
-	// Other groups answer no calls, and a notice takes a connection, so theirs are read in one round of so many.
+	// Other groups answer no calls, and an announcement takes a connection, so theirs are read in one round of so many.
 	const rounds = 3
 	var asking idle.Routine
 	var pulse idle.Pulse
@@ -441,7 +441,7 @@ func (r *Registrar) ask(ctx context.Context, id protocol.NodeID) {
 			return
 		}
 	}
-	posted := r.notices.ask(ctx, id)
+	posted := r.announcements.ask(ctx, id)
 	r.wake()
 	// That peer needs no more votes from this node, and can give the others the blocks. It takes more than
 	// could be Byzantine: a Byzantine node who then fell silent would leave too few to let the newcomer in.
@@ -464,13 +464,13 @@ func (r *Registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bo
 	defer cancel()
 	heard := make(chan uint32, g.Size())
 	ask := func(id protocol.NodeID) {
-		posted, timedOut := r.notices.askBriefly(try, id)
+		posted, timedOut := r.announcements.askBriefly(try, id)
 		if !timedOut {
 			heard <- posted.deciding
 			return
 		}
-		heard <- r.notices.lately(id)
-		r.notices.askPatiently(ctx, id)
+		heard <- r.announcements.lately(id)
+		r.announcements.askPatiently(ctx, id)
 	}
 	for i := range g.Size() {
 		if id := g.Node(i); id == r.ID {

@@ -30,15 +30,15 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// posting returns the address of a peer who gives every enquirer this notice.
-func posting(t *testing.T, key ed25519.PrivateKey, genesis protocol.Hash, notice []byte) string {
+// posting returns the address of a peer who gives every enquirer this announcement.
+func posting(t *testing.T, key ed25519.PrivateKey, genesis protocol.Hash, announcement []byte) string {
 	self := transport.Peer{Key: protocol.Key(key.Public().(ed25519.PublicKey))}
 	for {
 		spare := must(net.Listen("tcp", "127.0.0.1:0"))
 		spare.Close()
 		links := must(transport.New(transport.Config{Peers: []transport.Peer{self}, Key: key, Listen: spare.Addr().String(), Genesis: genesis}))
 		t.Cleanup(func() { links.Close() })
-		if links.Post(notice); links.Start() == nil { // Somebody else may have taken the port.
+		if links.Post(announcement); links.Start() == nil { // Somebody else may have taken the port.
 			return spare.Addr().String()
 		}
 	}
@@ -48,7 +48,7 @@ func linkKey(i byte) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{i}, ed25519.SeedSize))
 }
 
-// What a notice says of a log dismisses a retired node, and lets the next handover be signed.
+// What an announcement says of a log dismisses a retired node, and lets the next handover be signed.
 func TestOnlyASeatsHolderIsBelievedAboutItsLog(t *testing.T) {
 	id, other := protocol.TitleNet.Node(0), protocol.TitleNet.Node(3)
 	c := cast.New(func(genesis *protocol.Genesis) { genesis.TitleNet.Replicas[0].LinkKey = protocol.Key(linkKey(0)[32:]) })
@@ -63,7 +63,7 @@ func TestOnlyASeatsHolderIsBelievedAboutItsLog(t *testing.T) {
 	} {
 		conf := &config.Node{Network: c.Net, PeerAddresses: make([]string, protocol.Nodes)}
 		conf.PeerAddresses[id] = poster.address
-		patiently := func(_ context.Context, address string) (transport.Notice, error) {
+		patiently := func(_ context.Context, address string) (transport.Announcement, error) {
 			return must(transport.Enquire(t.Context(), host.Host{}, address)), nil
 		}
 		if got := (&enquirer{read: patiently, config: conf}).enquire(t.Context(), id).deciding; got != poster.believed {

@@ -23,8 +23,8 @@ type Options struct {
 	Log    *slog.Logger
 	// Links joins it to the other nodes.
 	Links transport.Network
-	// Enquire reads the notice at another node's address, with no link. If it is nil, that is [transport.Enquire].
-	Enquire func(ctx context.Context, address string) (transport.Notice, error)
+	// Enquire reads the announcement at another node's address, with no link. If it is nil, that is [transport.Enquire].
+	Enquire func(ctx context.Context, address string) (transport.Announcement, error)
 	// Fatal ends the process. A node that cannot store what it would sign, or
 	// finds an invariant broken, must not carry on half alive.
 	Fatal func(error)

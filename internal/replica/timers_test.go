@@ -108,12 +108,14 @@ func runTitleNet(t *testing.T, c *cast.Cast, links *[protocol.Nodes]*memoryLinks
 		keys.Link = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 		keys.Attest = edsig.NewKey(sha256.Sum256([]byte(id.String())))
 		n := must(Open(Options{
-			Config:  &config.Node{ID: id, Network: c.Net, DataDir: foundersFolder(t), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
-			Log:     slog.New(slog.DiscardHandler),
-			Links:   links[id],
-			Enquire: func(context.Context, string) (transport.Notice, error) { return transport.Notice{}, transport.ErrDown },
-			Clock:   steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: time.Now(), Running: time.Since(began)} }),
-			Fatal:   func(err error) { t.Error(err) },
+			Config: &config.Node{ID: id, Network: c.Net, DataDir: foundersFolder(t), Keys: keys, PeerAddresses: make([]string, protocol.Nodes)},
+			Log:    slog.New(slog.DiscardHandler),
+			Links:  links[id],
+			Enquire: func(context.Context, string) (transport.Announcement, error) {
+				return transport.Announcement{}, transport.ErrDown
+			},
+			Clock: steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: time.Now(), Running: time.Since(began)} }),
+			Fatal: func(err error) { t.Error(err) },
 		}, noRole{}, Alone{}))
 		var instructions *Inbox
 		f := must(Follow(n, Setup[*counter, uint64]{

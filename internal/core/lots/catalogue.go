@@ -11,7 +11,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 )
 
-// Members that mix their dates, and hold all that waits, can make gigabytes of names and marks. So from version 3 a group with many
+// Members that mix their dates, and hold all that waits, can make gigabytes of names and states. So from version 3 a group with many
 // has them in a record, which is its catalogue. Memory and snapshots have only what has changed since, and when that is much, a new one is written.
 
 const (
@@ -46,7 +46,7 @@ func (c catalogue) read(records machine.Records, group uint64) []lot {
 	return unpackNames(wire.NewReader(record), group)
 }
 
-// differences returns the lots in which one sorted list differs from another, each with only the marks that differ. A lot that is gone has a count of zero.
+// differences returns the lots in which one sorted list differs from another, each with only the states that differ. A lot that is gone has a count of zero.
 func differences(before, after []lot) (changes []lot) {
 	if len(before) == 0 {
 		return after
@@ -57,12 +57,12 @@ func differences(before, after []lot) (changes []lot) {
 			changes = append(changes, *now)
 		case now == nil:
 			changes = append(changes, lot{page: old.page, due: old.due, repo: old.repo, written: old.written})
-		case old.count != now.count || !slices.Equal(old.marks, now.marks):
-			change, were := *now, old.marks.table()
-			change.marks = nil
-			for offset, m := range now.marks.table() {
+		case old.count != now.count || !slices.Equal(old.rowStates, now.rowStates):
+			change, were := *now, old.rowStates.table()
+			change.rowStates = nil
+			for offset, m := range now.rowStates.table() {
 				if m != were[offset] {
-					change.marks = append(change.marks, placeMark(uint32(offset), m))
+					change.rowStates = append(change.rowStates, placeState(uint32(offset), m))
 				}
 			}
 			changes = append(changes, change)
@@ -79,7 +79,7 @@ func amended(before, changes []lot) []lot {
 		pairUp(before, changes, func(old, change *lot) {
 			l := *cmp.Or(change, old)
 			if old != nil && change != nil && l.count > 0 {
-				l.marks = new(slices.Concat(old.marks, change.marks).table()).marks()
+				l.rowStates = new(slices.Concat(old.rowStates, change.rowStates).table()).rowStates()
 			}
 			after = append(after, l)
 		})

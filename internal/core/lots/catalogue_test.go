@@ -92,7 +92,7 @@ func TestCataloguesSpareMemoryAndChangeNothingElse(t *testing.T) {
 	}
 }
 
-// Nearly all of a small cycle's obligations end, and leave their marks.
+// Nearly all of a small cycle's obligations end, and leave their states.
 func TestASmallGroupKeepsLittleInMemory(t *testing.T) {
 	const pages, onPage = 30, 32
 	records, added := machine.Memory{}, Writer{Cycle: 1}

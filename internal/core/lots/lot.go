@@ -51,13 +51,13 @@ type Told struct {
 
 // A lot is obligations of one page that have one settlement date and one [Repo], in about 20 bytes each.
 type lot struct {
-	page    intake.Ref
-	repo    Repo
-	due     protocol.Date
-	count   uint16 // without those that have left
-	written uint64 // the cycle whose commit puts its record
-	marks   marks
-	data    []byte // only until that commit
+	page      intake.Ref
+	repo      Repo
+	due       protocol.Date
+	count     uint16 // without those that have left
+	written   uint64 // the cycle whose commit puts its record
+	rowStates rowStates
+	data      []byte // only until that commit
 }
 
 // The flags of a row in a lot.
@@ -103,8 +103,8 @@ func (l *lot) add(r *Row) {
 	}
 	l.data = intake.AppendTerms(r.Terms, b)
 	l.count++
-	if m := conditionsMark(r.HeldBy, r.UrgentBy); m != 0 {
-		l.marks = append(l.marks, placeMark(offsetOf(r.Ref), m))
+	if m := conditionsState(r.HeldBy, r.UrgentBy); m != 0 {
+		l.rowStates = append(l.rowStates, placeState(offsetOf(r.Ref), m))
 	}
 }
 
@@ -123,7 +123,7 @@ func (l *lot) read(records machine.Records) []byte {
 // rows yields the obligations of the lot's record that have not left it. Each is valid only until the next.
 func (l *lot) rows(data []byte) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
-		table := l.marks.table()
+		table := l.rowStates.table()
 		row := Row{Ref: l.page, Due: l.due, Repo: l.repo}
 		for r := wire.NewReader(data); r.Len() > 0; {
 			offset := uint32(r.UpTo(protocol.PagePositions - 1))
@@ -158,7 +158,7 @@ func (l *lot) rewritten(data []byte, cycle uint64) lot {
 
 // remove takes out the obligations that a function picks. The record stays as it is.
 func (l *lot) remove(data []byte, pick func(*Row) bool) {
-	table, count := l.marks.table(), l.count
+	table, count := l.rowStates.table(), l.count
 	for r := range l.rows(data) {
 		if pick(r) {
 			table[offsetOf(r.Ref)] = gone
@@ -166,7 +166,7 @@ func (l *lot) remove(data []byte, pick func(*Row) bool) {
 		}
 	}
 	if 0 < count && count < l.count {
-		l.marks = table.marks()
+		l.rowStates = table.rowStates()
 	}
 	l.count = count
 }
@@ -213,7 +213,7 @@ func join(lots []lot) []lot {
 	for _, l := range lots {
 		if last := len(joined) - 1; last >= 0 && compareLots(joined[last], l) == 0 {
 			joined[last].data = slices.Concat(joined[last].data, l.data)
-			joined[last].marks = slices.Concat(joined[last].marks, l.marks)
+			joined[last].rowStates = slices.Concat(joined[last].rowStates, l.rowStates)
 			joined[last].count += l.count
 		} else {
 			joined = append(joined, l)

@@ -16,12 +16,12 @@ const (
 	otherPage = 1 << iota
 	otherDue  // than the next number, or another Repo
 	otherWritten
-	hasMarks
+	hasStates
 	nameFlagBits = iota
 )
 
-// moreMarks is set in each of a lot's marks but the last.
-const moreMarks = 1 << 15
+// moreStates is set in each of a lot's states but the last.
+const moreStates = 1 << 15
 
 // packNames takes the lots of one cycle's obligations, in order of their pages.
 func packNames(cycle uint64, lots []lot) []byte {
@@ -71,7 +71,7 @@ func flagIf(set bool, flag uint64) uint64 {
 
 func (l *lot) appendAfter(b []byte, before *lot) []byte {
 	flags := flagIf(l.page != before.page, otherPage) | flagIf(l.due != before.due+1 || l.repo != before.repo, otherDue) |
-		flagIf(l.written != before.written, otherWritten) | flagIf(len(l.marks) > 0, hasMarks)
+		flagIf(l.written != before.written, otherWritten) | flagIf(len(l.rowStates) > 0, hasStates)
 	b = wire.AppendUint(b, uint64(l.count)<<nameFlagBits|flags)
 	if flags&otherPage != 0 {
 		b = wire.AppendInt(wire.AppendUint(b, l.page.Shard), (int64(l.page.Index)-int64(before.page.Index))/protocol.PagePositions)
@@ -82,8 +82,8 @@ func (l *lot) appendAfter(b []byte, before *lot) []byte {
 	if flags&otherWritten != 0 {
 		b = wire.AppendInt(b, int64(l.written-before.written))
 	}
-	for i, placed := range l.marks {
-		b = binary.BigEndian.AppendUint16(b, placed|uint16(flagIf(i+1 < len(l.marks), moreMarks)))
+	for i, placed := range l.rowStates {
+		b = binary.BigEndian.AppendUint16(b, placed|uint16(flagIf(i+1 < len(l.rowStates), moreStates)))
 	}
 	return b
 }
@@ -104,12 +104,12 @@ func (l *lot) readAfter(r *wire.Reader) {
 	if head&otherWritten != 0 {
 		l.written += uint64(r.Int())
 	}
-	l.marks = nil
-	for more := head&hasMarks != 0; more; {
+	l.rowStates = nil
+	for more := head&hasStates != 0; more; {
 		high := r.Byte()
 		placed := uint16(high)<<8 | uint16(r.Byte())
-		r.Require(placed&^moreMarks < protocol.PagePositions<<markBits)
-		l.marks = append(l.marks, placed&^moreMarks)
-		more = placed&moreMarks != 0
+		r.Require(placed&^moreStates < protocol.PagePositions<<stateBits)
+		l.rowStates = append(l.rowStates, placed&^moreStates)
+		more = placed&moreStates != 0
 	}
 }

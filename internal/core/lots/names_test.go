@@ -12,7 +12,7 @@ import (
 
 func readPlain(r *wire.Reader) Set { return Read(r, nil, false) }
 
-// The council's WorstMemory allows two bytes for each date of a page, and two for a mark.
+// The council's WorstMemory allows two bytes for each date of a page, and two for a state.
 func TestNamesAreShortAndAreReadBack(t *testing.T) {
 	const cycle, pages, dates = 1 << 30, 400, protocol.MaxDays + 1
 	random := rand.New(rand.NewPCG(1, 2))
@@ -29,7 +29,7 @@ func TestNamesAreShortAndAreReadBack(t *testing.T) {
 					due:  protocol.Date(20271215).AddDays(day), count: uint16(1 + random.IntN(7)), written: cycle + uint64(page/7),
 				}
 				for range random.IntN(3) {
-					l.marks = append(l.marks, placeMark(random.Uint32N(protocol.PagePositions), mark(1+random.IntN(int(gone)))))
+					l.rowStates = append(l.rowStates, placeState(random.Uint32N(protocol.PagePositions), rowState(1+random.IntN(int(gone)))))
 					marked++
 				}
 				lots = append(lots, l)

@@ -100,13 +100,13 @@ func modify(records machine.Records, lots []lot, modifications []intake.Modifica
 		for r := range l.rows(l.read(records)) {
 			present.add(offsetOf(r.Ref))
 		}
-		table := l.marks.table()
+		table := l.rowStates.table()
 		for _, m := range own {
 			if offset := offsetOf(m.Ref); present.has(offset) {
-				table[offset] = conditionsMark(m.HeldBy, m.UrgentBy)
+				table[offset] = conditionsState(m.HeldBy, m.UrgentBy)
 			}
 		}
-		l.marks = table.marks()
+		l.rowStates = table.rowStates()
 	}
 }
 
@@ -166,7 +166,7 @@ func (c Commit) write(records machine.Records, lots []lot) []lot {
 		if l := &lots[i]; l.data != nil {
 			records.Put(l.key(), l.data)
 			l.data = nil
-			l.marks = slices.Sorted(slices.Values(l.marks))
+			l.rowStates = slices.Sorted(slices.Values(l.rowStates))
 		}
 	}
 	return lots

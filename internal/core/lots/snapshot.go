@@ -79,7 +79,7 @@ func readTurns(r *wire.Reader) (t turns) {
 	return t
 }
 
-// AppendFirstVersion is Parts for protocol version 1, which lists the conditions apart, and has no other marks, and no catalogues.
+// AppendFirstVersion is Parts for protocol version 1, which lists the conditions apart, and has no other states, and no catalogues.
 func (s Set) AppendFirstVersion(b []byte) []byte {
 	b = s.appendCount(b)
 	for _, g := range s.groups {
@@ -94,8 +94,8 @@ func (s Set) AppendFirstVersion(b []byte) []byte {
 func (s Set) conditions() (modified []intake.Modification) {
 	for _, g := range s.groups {
 		for _, l := range g.unpack(nil) {
-			for _, placed := range l.marks {
-				offset, conditions := splitMark(placed)
+			for _, placed := range l.rowStates {
+				offset, conditions := splitState(placed)
 				m := intake.Modification{Ref: l.page, SettlementDate: l.due}
 				m.Ref.Index += offset
 				m.HeldBy, m.UrgentBy = conditions.conditions()

@@ -217,7 +217,7 @@ func byShard(cycle uint64, list []ending) (endings []Endings) {
 	return endings
 }
 
-// EndHolds returns the set without the holds of the members that are released. It reads only the lots that have marks.
+// EndHolds returns the set without the holds of the members that are released. It reads only the lots that have states.
 func (s Set) EndHolds(released []bool) Set {
 	return s.change(func(int, *group) bool { return true }, edit{released: released})
 }
@@ -225,14 +225,14 @@ func (s Set) EndHolds(released []bool) Set {
 func endHolds(records machine.Records, lots []lot, released []bool) {
 	for i := range lots {
 		l := &lots[i]
-		if len(l.marks) == 0 {
+		if len(l.rowStates) == 0 {
 			continue
 		}
-		table := l.marks.table()
+		table := l.rowStates.table()
 		for r := range l.rows(l.read(records)) {
 			ending := flagIf(released[r.Terms.Buyer], uint64(protocol.BuyerParty)) | flagIf(released[r.Terms.Seller], uint64(protocol.SellerParty))
-			table[offsetOf(r.Ref)] = conditionsMark(r.HeldBy&^protocol.Party(ending), r.UrgentBy)
+			table[offsetOf(r.Ref)] = conditionsState(r.HeldBy&^protocol.Party(ending), r.UrgentBy)
 		}
-		l.marks = table.marks()
+		l.rowStates = table.rowStates()
 	}
 }

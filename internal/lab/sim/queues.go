@@ -22,7 +22,7 @@ type lastCommit struct {
 }
 
 // A patience is the model of what late cycles have left for the queues.
-type patience struct{ last, credit, cycles uint64 }
+type patience struct{ last, grace, cycles uint64 }
 
 // A wait is what the model keeps of one trade's wait.
 type wait struct {
@@ -70,7 +70,7 @@ func (c *checker) noteCut(last uint64) {
 
 // noteCommit is called at the end of each block that has one.
 func (c *checker) noteCommit() {
-	if c.patience.credit == 0 && !slices.ContainsFunc(c.queue, func(o *saved) bool { return o.over && o.final.State == 0 && o.first <= c.committed }) {
+	if c.patience.grace == 0 && !slices.ContainsFunc(c.queue, func(o *saved) bool { return o.over && o.final.State == 0 && o.first <= c.committed }) {
 		c.patience = patience{}
 	}
 	c.lastCommit = lastCommit{height: c.height, mandates: maps.Clone(c.mandates), lends: c.closed > c.committed}
@@ -176,10 +176,10 @@ func (c *checker) lastDaysFirst(trades []*saved) []*saved {
 func (c *checker) notePatience(number uint64) {
 	p, told := &c.patience, c.council.Cycle(number)
 	if c.queues() && told.Disturbed && len(c.mandatesAtCut[number]) > 0 {
-		p.credit = max(p.credit, 2*c.lawOf(number).carry+2) + 2
-		*p = patience{last: number, credit: p.credit, cycles: max(p.cycles, p.credit)}
-	} else if p.credit > 0 {
-		p.credit--
+		p.grace = max(p.grace, 2*c.lawOf(number).carry+2) + 2
+		*p = patience{last: number, grace: p.grace, cycles: max(p.cycles, p.grace)}
+	} else if p.grace > 0 {
+		p.grace--
 	}
 	awaited, counted := map[protocol.Account]bool{}, map[*saved]bool{}
 	moves := slices.ContainsFunc(c.saved, func(o *saved) bool { return o.revocable && o.first < number && c.statusOf(o).State == outcome.Settled })
@@ -216,7 +216,7 @@ func (c *checker) notePatience(number uint64) {
 			credit(awaited, o)
 			counted[o] = true
 			more = true
-			if !status.Queued() && (p.credit > 0 || moves || !o.FromVenue()) {
+			if !status.Queued() && (p.grace > 0 || moves || !o.FromVenue()) {
 				o.awaited++
 				o.awaitedIn = number
 			}
@@ -274,10 +274,10 @@ func (c *checker) concludeWait(o *saved, number uint64, status outcome.Status) b
 
 func (w wait) metQueue() bool { return w.queuedFor+w.awaited > 0 }
 
-// inQueues counts the open trades that a queue has held up, and the cycles of credit for which they may still be spared.
+// inQueues counts the open trades that a queue has held up, and the cycles of grace for which they may still be spared.
 // It reports whether any of them has yet to end in this run.
 func (c *checker) inQueues() (open int, drains bool) {
-	open = int(c.patience.credit)
+	open = int(c.patience.grace)
 	for _, o := range c.saved {
 		if o.final.State != 0 || !o.metQueue() || c.rogue != nil {
 			continue

@@ -15,11 +15,11 @@ import (
 )
 
 // An empty data folder does not say whether the network is new, or has been forgotten. So whoever sets a network up
-// leaves a mark in each node's data folder, which one start uses up.
+// leaves a marker in each node's data folder, which one start uses up.
 const (
-	// foundingFile is that mark. It is empty, until an authority of a seeded network puts its seed there. A recovery's names the network.
+	// foundingFile is that marker. It is empty, until an authority of a seeded network puts its seed there. A recovery's names the network.
 	foundingFile = "founding"
-	// foundedFile is beside node.toml, and names the genesis for which the mark is spent. It keeps a mark from counting
+	// foundedFile is beside node.toml, and names the genesis for which the marker is spent. It keeps a marker from counting
 	// twice if a backup brings it back, or if a volume that hid it is not mounted.
 	foundedFile = "founded"
 	// usualDataDir is the data folder, within the node's own, unless data_dir names another.
@@ -27,13 +27,13 @@ const (
 )
 
 // AuthoriseFounding lets the node whose settings are in this folder take part in founding its network, at its next start.
-// The mark travels with that folder, so it need not be on the node's host yet, and data_dir may name any place.
+// The marker travels with that folder, so it need not be on the node's host yet, and data_dir may name any place.
 func AuthoriseFounding(folder string) error { return MarkFounding(filepath.Join(folder, usualDataDir)) }
 
-// MarkFounding leaves the mark in a data folder itself.
-func MarkFounding(dataDir string) error { return writeMark(dataDir, nil) }
+// MarkFounding leaves the marker in a data folder itself.
+func MarkFounding(dataDir string) error { return writeMarker(dataDir, nil) }
 
-func writeMark(dataDir string, text []byte) error {
+func writeMarker(dataDir string, text []byte) error {
 	if err := disk.MkdirAll(dataDir); err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (n *Node) FoundAgain() error {
 			return err
 		}
 	}
-	return writeMark(n.DataDir, n.foundedText())
+	return writeMarker(n.DataDir, n.foundedText())
 }
 
 // MayFound reports whether the node is [Node.Marked] for this very network.
@@ -61,7 +61,7 @@ func (n *Node) MayFound(log *slog.Logger) (bool, error) {
 	return bytes.Equal(text, n.Network.Seeds[n.ID.Index()][:]) || bytes.Equal(text, n.foundedText()), err
 }
 
-// DrawSeed returns an authority's seed, which is the same until its mark is spent. It must be [Node.Marked].
+// DrawSeed returns an authority's seed, which is the same until its marker is spent. It must be [Node.Marked].
 func (n *Node) DrawSeed() (seed protocol.Key, _ error) {
 	text, err := vfs.ReadFile(filepath.Join(n.DataDir, foundingFile))
 	if err != nil {
@@ -71,28 +71,28 @@ func (n *Node) DrawSeed() (seed protocol.Key, _ error) {
 		return protocol.Key(text), nil
 	}
 	rand.Read(seed[:])
-	return seed, writeMark(n.DataDir, seed[:])
+	return seed, writeMarker(n.DataDir, seed[:])
 }
 
-// Marked reports whether the node has a mark that is not spent. The caller must hold the lock on the data folder.
+// Marked reports whether the node has a marker that is not spent. The caller must hold the lock on the data folder.
 func (n *Node) Marked(log *slog.Logger) (bool, error) {
 	if spent, err := n.hasFounded(); spent || err != nil {
 		return false, err
 	}
-	if marked, err := hasMark(n.DataDir); marked || err != nil || n.Folder == "" {
+	if marked, err := hasMarker(n.DataDir); marked || err != nil || n.Folder == "" {
 		return marked, err
 	}
 	usual := filepath.Join(n.Folder, usualDataDir)
-	if marked, _ := hasMark(usual); !marked { // That is not its data folder, and may be anything.
+	if marked, _ := hasMarker(usual); !marked { // That is not its data folder, and may be anything.
 		return false, nil
 	}
 	if err := MarkFounding(n.DataDir); err != nil {
 		return false, err
 	}
-	if err := removeMark(usual); err != nil {
+	if err := removeMarker(usual); err != nil {
 		log.Warn("a mark that cannot be removed would count at every start, so it does not count: if the network is new, move it to the data folder",
 			"mark", filepath.Join(usual, foundingFile), "data_dir", n.DataDir, "err", err)
-		return false, removeMark(n.DataDir)
+		return false, removeMarker(n.DataDir)
 	}
 	return true, nil
 }
@@ -102,7 +102,7 @@ func (n *Node) SpendFounding() error {
 	if spent, _ := n.hasFounded(); !spent && n.Folder != "" {
 		_ = disk.WriteFile(filepath.Join(n.Folder, foundedFile), n.foundedText()) // That folder may be read-only.
 	}
-	return removeMark(n.DataDir)
+	return removeMarker(n.DataDir)
 }
 
 func (n *Node) foundedText() []byte { return fmt.Appendf(nil, "%x\n", n.Network.ID) }
@@ -118,7 +118,7 @@ func (n *Node) hasFounded() (bool, error) {
 	return string(text) == string(n.foundedText()), err
 }
 
-func hasMark(dataDir string) (bool, error) {
+func hasMarker(dataDir string) (bool, error) {
 	_, err := vfs.Stat(filepath.Join(dataDir, foundingFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -126,7 +126,7 @@ func hasMark(dataDir string) (bool, error) {
 	return err == nil, err
 }
 
-func removeMark(dataDir string) error {
+func removeMarker(dataDir string) error {
 	if err := vfs.Remove(filepath.Join(dataDir, foundingFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -60,7 +60,7 @@ type peer struct {
 	// All but one take rare at most. A suspect is judged by that, so that a lucky spell on a lossy link does not clear it.
 	quickest, usual, rare time.Duration
 	distance              distance
-	note
+	report
 	// tripAt is when a trip last took as long as rare, and syncAt when it last told of a new sync.
 	// On an idle network the figures outlast the spell that they were taken in, a disk's by a whole cycle.
 	tripAt, syncAt time.Time
@@ -74,7 +74,7 @@ type distance struct {
 	current, before time.Duration
 }
 
-func (d *distance) note(trip time.Duration) {
+func (d *distance) add(trip time.Duration) {
 	if d.since.IsZero() {
 		d.current = trip
 	}
@@ -94,15 +94,15 @@ func (p *peer) shownAt() time.Time {
 	return p.tripAt
 }
 
-func (p *peer) says(n note) {
+func (p *peer) says(n report) {
 	if n.synced != p.synced {
 		p.syncAt = time.Now()
 	}
-	p.note = n
+	p.report = n
 }
 
-// A note is what a node says in each heartbeat.
-type note struct {
+// A report is what a node says in each heartbeat.
+type report struct {
 	syncTime time.Duration
 	synced   uint64
 	suspects uint64 // A bit for each place in its group.
@@ -131,8 +131,8 @@ func keepLast(most int, times []time.Duration, next time.Duration) []time.Durati
 	return append(slices.Delete(times, 0, max(0, len(times)+1-most)), next)
 }
 
-// Note returns what this node has to tell its peers.
-func (m *Meter) Note() []byte {
+// Report returns what this node has to tell its peers.
+func (m *Meter) Report() []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.review()
@@ -141,9 +141,9 @@ func (m *Meter) Note() []byte {
 	return wire.AppendUint(wire.AppendUint(b, own.synced), own.suspects)
 }
 
-// Heard takes a round trip to a peer, and that peer's note.
+// Heard takes a round trip to a peer, and that peer's report.
 func (m *Meter) Heard(from int, roundTrip time.Duration, encoded []byte) {
-	said, err := wire.Parse(encoded, readNote)
+	said, err := wire.Parse(encoded, readReport)
 	if err != nil || from < 0 || from >= protocol.Nodes || from == int(m.self) {
 		return
 	}
@@ -152,7 +152,7 @@ func (m *Meter) Heard(from int, roundTrip time.Duration, encoded []byte) {
 	p := &m.peers[from]
 	p.says(said)
 	p.heardAt = time.Now()
-	p.distance.note(roundTrip)
+	p.distance.add(roundTrip)
 	p.trips = keepLast(keptTrips, p.trips, roundTrip)
 	sorted := append(make([]time.Duration, 0, keptTrips), p.trips...)
 	slices.Sort(sorted)
@@ -164,7 +164,7 @@ func (m *Meter) Heard(from int, roundTrip time.Duration, encoded []byte) {
 	}
 }
 
-func readNote(r *wire.Reader) (n note) {
+func readReport(r *wire.Reader) (n report) {
 	n.syncTime = time.Duration(min(r.Uint(), math.MaxUint32)) * time.Microsecond
 	n.synced = r.Uint()
 	n.suspects = r.Uint()
@@ -257,11 +257,11 @@ func (m *Meter) review() {
 	}
 }
 
-// suspect writes this node's note. It needs m.mu.
+// suspect writes this node's report. It needs m.mu.
 func (m *Meter) suspect() {
 	g, own := m.self.Group(), &m.peers[m.self]
 	before := own.suspects
-	own.says(note{synced: m.synced})
+	own.says(report{synced: m.synced})
 	if len(m.syncs) > 1 {
 		own.syncTime = slices.Min(m.syncs)
 	}

@@ -32,7 +32,7 @@ func (c *council) run(beats int) {
 	for beat := range beats {
 		time.Sleep(beatEvery)
 		for from, sender := range c.meters {
-			said := sender.Note()
+			said := sender.Report()
 			if slices.Contains(c.liars, from) {
 				said = wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, 0), 0), uint64(math.MaxUint64))
 			}

@@ -10,11 +10,11 @@ import (
 // network sends no more messages for that.
 // Its methods must not wait.
 type Watcher interface {
-	// Note returns a few bytes to go with each heartbeat.
-	Note() []byte
-	// Heard is given the round trip that a node's heartbeat has ended, and that node's note.
+	// Report returns a few bytes to go with each heartbeat.
+	Report() []byte
+	// Heard is given the round trip that a node's heartbeat has ended, and that node's report.
 	// The node can make its own round trip seem longer or shorter, and nobody else's.
-	Heard(from int, roundTrip time.Duration, note []byte)
+	Heard(from int, roundTrip time.Duration, report []byte)
 }
 
 // stamps begins the body of a heartbeat. Each time is in nanoseconds by its writer's own clock, so clocks need not agree.
@@ -61,7 +61,7 @@ func (p *peer) heartbeat() frame {
 	w.sent = 0
 	w.mu.Unlock()
 	body, _ := binary.Append(nil, binary.BigEndian, s) // It fails only for a type without a fixed size.
-	return frame{kind: kindHeartbeat, body: append(body, p.transport.watcher.Note()...)}
+	return frame{kind: kindHeartbeat, body: append(body, p.transport.watcher.Report()...)}
 }
 
 func (p *peer) onHeartbeat(body []byte) {

@@ -9,10 +9,10 @@ import (
 
 type tripList []time.Duration
 
-func (*tripList) Note() []byte { return []byte("note") }
+func (*tripList) Report() []byte { return []byte("report") }
 
-func (l *tripList) Heard(_ int, roundTrip time.Duration, note []byte) {
-	if string(note) == "note" {
+func (l *tripList) Heard(_ int, roundTrip time.Duration, report []byte) {
+	if string(report) == "report" {
 		*l = append(*l, roundTrip)
 	}
 }

@@ -112,8 +112,8 @@ type Network interface {
 	// Link sets a peer's key and address, at any time. If either changes, the old
 	// connections end. With no address, the peer is neither dialled nor accepted. It does not wait for handlers.
 	Link(peer int, to Peer)
-	// Post sets the notice that anyone may read with [Enquire], at any time.
-	Post(notice []byte)
+	// Post sets the announcement that anyone may read with [Enquire], at any time.
+	Post(announcement []byte)
 	// Start listens and begins to dial. It does not wait for any peer.
 	Start() error
 	// Close ends all links, fails all calls, and waits for handlers to return.
@@ -143,7 +143,7 @@ type Config struct {
 	Host   host.Host
 	// Genesis is a hash that both ends of a link must agree on.
 	Genesis [32]byte
-	// Preface begins every notice that is posted.
+	// Preface begins every announcement that is posted.
 	Preface []byte
 	// Probe, unless it is nil, is put to each node that dials this process.
 	Probe *Probe
@@ -179,7 +179,7 @@ type Transport struct {
 	listener        net.Listener
 	handshakePool   *eviction.Pool      // the connections that have not yet proven who they are, by address
 	turnstile       *overhead.Turnstile // for their handshakes and enquiries
-	notice          atomic.Pointer[posted]
+	announcement    atomic.Pointer[posted]
 	unauthenticated throttle
 	ctx             context.Context
 	stop            context.CancelFunc

@@ -13,7 +13,7 @@ import (
 // A connection goes like this, with numbers in big-endian order:
 //
 //	acceptor  the greeting, in the clear
-//	both      the TLS handshake, or else an enquiry with a challenge and the signed notice, and no more
+//	both      the TLS handshake, or else an enquiry with a challenge and the signed announcement, and no more
 //	dialler   a hello
 //	acceptor  its genesis hash
 //	dialler   a heartbeat, if it takes this connection

@@ -36,14 +36,14 @@ type book struct {
 type bookStretch struct {
 	first uint64
 	start uint32
-	// lines is in order. That of an obligation which has ended stays, without marks.
+	// lines is in order. That of an obligation which has ended stays, without flags.
 	lines []bookLine
 	open  int
 	// earliest is no later than any of their settlement dates.
 	earliest protocol.Date
 }
 
-// A bookLine is an obligation's distance from the start of its stretch, and below that its marks.
+// A bookLine is an obligation's distance from the start of its stretch, and below that its flags.
 type bookLine uint32
 
 const (
@@ -54,15 +54,15 @@ const (
 	lineCancelled // Its cancellation is sure to win, so it is not counted.
 	lineRequested // The counterparty has asked to cancel it.
 
-	markBits = 14
-	allMarks = bookLine(1)<<markBits - 1
+	flagBits = 14
+	allFlags = bookLine(1)<<flagBits - 1
 )
 
-func (l bookLine) offset() uint32           { return uint32(l >> markBits) }
+func (l bookLine) offset() uint32           { return uint32(l >> flagBits) }
 func (l bookLine) counted() council.Counted { return council.Counted(l & 0xff) }
 
-// marksOf returns the marks of an obligation that the council's word gives.
-func marksOf(s outcome.Status) bookLine {
+// flagsOf returns the flags of an obligation that the council's word gives.
+func flagsOf(s outcome.Status) bookLine {
 	switch {
 	case s.Final():
 		return 0
@@ -104,11 +104,11 @@ func (s *bookStretch) lineAt(index uint32) (int, bool) {
 	return slices.BinarySearchFunc(s.lines, index-s.start, func(l bookLine, offset uint32) int { return cmp.Compare(l.offset(), offset) })
 }
 
-// marks returns those of an obligation, which has none unless it is open.
-func (f *Feed) marks(b *book, ref intake.Ref) bookLine {
+// flags returns those of an obligation, which has none unless it is open.
+func (f *Feed) flags(b *book, ref intake.Ref) bookLine {
 	if i, found := b.stretchAt(ref.Cycle, f.startOf(ref.Index)); found {
 		if j, found := b.stretches[i].lineAt(ref.Index); found {
-			return b.stretches[i].lines[j] & allMarks
+			return b.stretches[i].lines[j] & allFlags
 		}
 	}
 	return 0
@@ -116,55 +116,55 @@ func (f *Feed) marks(b *book, ref intake.Ref) bookLine {
 
 func (f *Feed) startOf(index uint32) uint32 { return index - index%f.stretchRows }
 
-// enter makes the book true of one obligation, given the marks of its status at the book's point.
-func (f *Feed) enter(b *book, row *Row, marks bookLine) {
+// enter makes the book true of one obligation, given the flags of its status at the book's point.
+func (f *Feed) enter(b *book, row *Row, flags bookLine) {
 	b.visited++
 	o := Outcome{Row: *row}
-	if marks != 0 { // These may be cut short by a record that is archived, so they come before any change.
+	if flags != 0 { // These may be cut short by a record that is archived, so they come before any change.
 		o.Conditions = f.conditionsOf(b.net, row, b.at.Batch)
 		if !f.stands(b.net, row, b.at) {
-			marks |= lineCancelled
+			flags |= lineCancelled
 		} else if f.requested(b.net, row, b.member, b.at.Batch) {
-			marks |= lineRequested
+			flags |= lineRequested
 		}
 	}
-	if marks != 0 && row.Leg() == protocol.CloseLeg { // Its open has been entered before it.
-		open := f.marks(b, row.firstPart())
-		marks |= open & lineCancelled
+	if flags != 0 && row.Leg() == protocol.CloseLeg { // Its open has been entered before it.
+		open := f.flags(b, row.firstPart())
+		flags |= open & lineCancelled
 		if open == 0 {
 			o.Conditions = intake.TradeConditions{}
 		}
 	}
 	i, found := b.stretchAt(row.Ref.Cycle, f.startOf(row.Ref.Index))
-	if !found && marks == 0 {
+	if !found && flags == 0 {
 		return
 	} else if !found {
 		b.stretches = slices.Insert(b.stretches, i, &bookStretch{first: row.Ref.Cycle, start: f.startOf(row.Ref.Index), earliest: row.Timing.SettlementDate})
 	}
 	s := b.stretches[i]
 	j, found := s.lineAt(row.Ref.Index)
-	if !found && marks == 0 {
+	if !found && flags == 0 {
 		return
 	} else if !found {
-		s.lines = slices.Insert(s.lines, j, bookLine(row.Ref.Index-s.start)<<markBits)
+		s.lines = slices.Insert(s.lines, j, bookLine(row.Ref.Index-s.start)<<flagBits)
 	}
 
 	u := o.ForFunding()
-	u.Queued = marks&lineQueued != 0
+	u.Queued = flags&lineQueued != 0
 	if how := s.lines[j].counted(); how != 0 {
 		b.sums.Remove(&u, how)
 	}
 	if s.lines[j]&lineOpen != 0 {
 		s.open--
 	}
-	if marks != 0 {
+	if flags != 0 {
 		s.open++
 		s.earliest = min(s.earliest, row.Timing.SettlementDate)
 	}
-	if marks != 0 && marks&lineCancelled == 0 {
-		marks |= bookLine(b.sums.Add(&u)) // The book's configuration version has every name up to its batch.
+	if flags != 0 && flags&lineCancelled == 0 {
+		flags |= bookLine(b.sums.Add(&u)) // The book's configuration version has every name up to its batch.
 	}
-	s.lines[j] = s.lines[j]&^allMarks | marks
+	s.lines[j] = s.lines[j]&^allFlags | flags
 	if s.open == 0 {
 		b.stretches = slices.Delete(b.stretches, i, i+1)
 	}

@@ -151,7 +151,7 @@ func (f *Feed) enterAll(ctx context.Context, b *book, outcomes []Outcome) error 
 	}
 	return f.source.Turn(ctx, func() {
 		for i := range outcomes {
-			f.enter(b, &outcomes[i].Row, marksOf(outcomes[i].Status))
+			f.enter(b, &outcomes[i].Row, flagsOf(outcomes[i].Status))
 		}
 	})
 }
@@ -244,7 +244,7 @@ func followBatches(after, last uint64) step {
 		if err := f.source.Turn(ctx, func() {
 			for batch := after + 1; batch <= through; batch++ {
 				for _, ref := range intake.ChangedBy(f.source.Records, batch) {
-					if f.marks(b, ref) != 0 {
+					if f.flags(b, ref) != 0 {
 						changed = append(changed, ref)
 					}
 				}
@@ -254,7 +254,7 @@ func followBatches(after, last uint64) step {
 			return false, err
 		}
 		err := f.rowsAt(ctx, b.member, b.at, slices.Compact(changed), func(row *Row) bool {
-			f.enter(b, row, f.marks(b, row.Ref)&(lineOpen|lineCarried|lineQueued))
+			f.enter(b, row, f.flags(b, row.Ref)&(lineOpen|lineCarried|lineQueued))
 			return true
 		})
 		if err == nil {

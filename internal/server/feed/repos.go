@@ -18,7 +18,7 @@ type changedClose struct {
 }
 
 // followOpens clears the conditions of the closes whose opens have settled, and returns the opens whose cancellation is sure to win.
-// The closes are in order. A book reads the same from its marks.
+// The closes are in order. A book reads the same from its flags.
 func (f *Feed) followOpens(ctx context.Context, net *protocol.Network, reader Reader, closes []changedClose, at Point) (gone map[intake.Ref]bool, err error) {
 	var cancelled []intake.Ref
 	var stretch intake.Ref

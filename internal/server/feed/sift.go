@@ -53,12 +53,12 @@ func (f *Feed) Sift(ctx context.Context, member protocol.Member, sieve Sieve, fr
 }
 
 func (f *Feed) sift(ctx context.Context, b *book, sieve Sieve, from Cursor) (page Page, _ error) {
-	var marks bookLine
+	var flags bookLine
 	if sieve.Held {
-		marks |= bookLine(council.CountedOnHold)
+		flags |= bookLine(council.CountedOnHold)
 	}
 	if sieve.Carried {
-		marks |= lineCarried
+		flags |= lineCarried
 	}
 	// An earlier version leaves no trace of a request but under its trade.
 	searches := sieve.Text != "" || len(sieve.Owing) > 0 || sieve.Requested && !b.net.KeepsEvents()
@@ -73,7 +73,7 @@ func (f *Feed) sift(ctx context.Context, b *book, sieve Sieve, from Cursor) (pag
 		}
 		var refs []intake.Ref
 		for _, l := range s.lines {
-			if l.counted() != 0 && (searches || l&marks != 0 || sieve.Requested && l&lineRequested != 0) {
+			if l.counted() != 0 && (searches || l&flags != 0 || sieve.Requested && l&lineRequested != 0) {
 				refs = append(refs, f.refOf(s, l))
 			}
 		}
@@ -85,7 +85,7 @@ func (f *Feed) sift(ctx context.Context, b *book, sieve Sieve, from Cursor) (pag
 				rows++
 			}
 			requested := sieve.Requested && f.requested(b.net, row, b.member, b.at.Batch)
-			if requested || f.marks(b, row.Ref)&marks != 0 || sieve.describes(row, b.member) {
+			if requested || f.flags(b, row.Ref)&flags != 0 || sieve.describes(row, b.member) {
 				page.Outcomes = append(page.Outcomes, Outcome{Row: *row, Requested: requested})
 			}
 			return len(page.Outcomes) < min(siftedOutcomes, f.limits.outcomes)

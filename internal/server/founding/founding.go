@@ -1,5 +1,5 @@
 // Package founding turns a charter into a network. The authorities each draw a seed, and agree on those in a log that has no other
-// use. Every other process takes the seeds from the authorities' notices.
+// use. Every other process takes the seeds from the authorities' announcements.
 package founding
 
 import (
@@ -110,15 +110,15 @@ func learn(ctx context.Context, c *config.Node, log *slog.Logger) (protocol.Seed
 	return named.Agreed(needed), nil
 }
 
-// enquire keeps asking an authority for its seeds. They begin its notice, both while it is a founder and afterwards.
+// enquire keeps asking an authority for its seeds. They begin its announcement, both while it is a founder and afterwards.
 func enquire(ctx context.Context, c *config.Node, id protocol.NodeID, reports chan<- report) error {
 	charter := c.Network
 	address := c.Dials(id)
 	for address != "" && ctx.Err() == nil {
 		limited, cancel := context.WithTimeout(ctx, enquiryTimeout)
-		notice, _ := transport.Enquire(limited, c.Host, address) // It may not have started yet.
+		announcement, _ := transport.Enquire(limited, c.Host, address) // It may not have started yet.
 		cancel()
-		if seeds := seedsIn(notice, charter); seeds != nil && notice.Key == charter.Node(id).LinkKey {
+		if seeds := seedsIn(announcement, charter); seeds != nil && announcement.Key == charter.Node(id).LinkKey {
 			report{from: id, seeds: string(seeds.Append(nil))}.send(ctx, reports)
 		}
 		_ = idle.For(ctx, retry)
@@ -126,11 +126,11 @@ func enquire(ctx context.Context, c *config.Node, id protocol.NodeID, reports ch
 	return nil
 }
 
-// seedsIn returns the seeds that a notice names, unless it is for another charter that lists the same key.
-func seedsIn(notice transport.Notice, charter *protocol.Network) protocol.Seeds {
-	r := wire.NewReader(notice.Body)
+// seedsIn returns the seeds that an announcement names, unless it is for another charter that lists the same key.
+func seedsIn(announcement transport.Announcement, charter *protocol.Network) protocol.Seeds {
+	r := wire.NewReader(announcement.Body)
 	seeds := protocol.ReadSeeds(r)
-	if r.Failed() || notice.Genesis != charter.ID && notice.Genesis != charter.IDWith(seeds) {
+	if r.Failed() || announcement.Genesis != charter.ID && announcement.Genesis != charter.IDWith(seeds) {
 		return nil
 	}
 	return seeds

@@ -65,7 +65,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/outage.go", "c.settled < c.away.last || ", ""},
 		},
 		"waits for room under a mandate, though no outage is recent": {
-			{"../../core/council/queues/patience.go", "j.patience.credit == 0 && !joins", "false && !joins"},
+			{"../../core/council/queues/patience.go", "j.patience.grace == 0 && !joins", "false && !joins"},
 		},
 		"waits for room under a mandate beyond the longest wait": {
 			{"../../core/council/queues/patience.go", ">= longestWaitMS", ">= 2*longestWaitMS"},
@@ -97,7 +97,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/allowance/allowance.go", "b.drawn = drawn", ""},
 		},
 		"are over every mandate that it had in the cycle, with its": {
-			{"../../core/council/allowance/allowance.go", "if b.credit <= 1 {", "if false {"},
+			{"../../core/council/allowance/allowance.go", "if b.grace <= 1 {", "if false {"},
 		},
 		"leave more open than its limits and the cap": {
 			{"../../core/council/allowance/draws.go", "uint64(m.cap) + 1", "uint64(m.cap) + 9"},

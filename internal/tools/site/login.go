@@ -103,17 +103,17 @@ func (ss *Sessions) mayTry(user string, network netip.Prefix) bool {
 	return ss.addresses[network].AllowN(now, 1) && (atHome || ss.all.AllowN(now, 1))
 }
 
-// browserMark is what only a browser that has logged in with a password has. It needs no state, so it outlasts a restart.
-func browserMark(passwordHash []byte) string {
+// browserSecret is what only a browser that has logged in with a password has. It needs no state, so it outlasts a restart.
+func browserSecret(passwordHash []byte) string {
 	mac := hmac.New(sha256.New, passwordHash)
 	mac.Write([]byte(browserSuffix))
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// browserMayTry counts a try of a browser with the user's mark.
-func (ss *Sessions) browserMayTry(user, mark string) bool {
+// browserMayTry counts a try of a browser with the user's secret.
+func (ss *Sessions) browserMayTry(user, secret string) bool {
 	hash, known := ss.users.Current()[user]
-	if marked := hmac.Equal([]byte(mark), []byte(browserMark(hash))); !marked || !known {
+	if matches := hmac.Equal([]byte(secret), []byte(browserSecret(hash))); !matches || !known {
 		return false
 	}
 	ss.mu.Lock()
@@ -125,10 +125,10 @@ func (ss *Sessions) browserMayTry(user, mark string) bool {
 }
 
 // open returns the cookie of a new session.
-func (ss *Sessions) open(user, password string, from netip.Addr, mark string) (string, error) {
+func (ss *Sessions) open(user, password string, from netip.Addr, secret string) (string, error) {
 	network, _ := from.Prefix(min(from.BitLen(), 64)) // One host has a whole network of IPv6.
 	byAddress := ss.mayTry(user, network)
-	if !byAddress && !ss.browserMayTry(user, mark) {
+	if !byAddress && !ss.browserMayTry(user, secret) {
 		return "", errTooManyTries
 	}
 	users := ss.users.Current()
@@ -197,11 +197,11 @@ func (ss *Sessions) Of(r *http.Request) *Session {
 func (ss *Sessions) Login(w http.ResponseWriter, r *http.Request, log *slog.Logger) (user string, _ error) {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // The server wrote it.
 	user = r.PostFormValue("user")
-	var mark string
+	var secret string
 	if browser, err := r.Cookie(ss.cookieFor(r) + browserSuffix); err == nil {
-		mark = browser.Value
+		secret = browser.Value
 	}
-	cookie, err := ss.open(user, r.PostFormValue("password"), from.Addr().Unmap(), mark)
+	cookie, err := ss.open(user, r.PostFormValue("password"), from.Addr().Unmap(), secret)
 	if err == nil && ss.Record != nil {
 		err = ss.Record(r, user)
 		if err != nil {
@@ -219,7 +219,7 @@ func (ss *Sessions) Login(w http.ResponseWriter, r *http.Request, log *slog.Logg
 		}
 		set(ss.cookieFor(r), cookie, sessionLife)
 		if s := ss.find(cookie); s != nil { // The password may just have changed.
-			set(ss.cookieFor(r)+browserSuffix, browserMark(s.password), browserLife)
+			set(ss.cookieFor(r)+browserSuffix, browserSecret(s.password), browserLife)
 		}
 	case errWrongLogin:
 		// The name is left out, for people do type a password in its place.

@@ -8,7 +8,7 @@
 //
 //   - No trade draws that is by itself over a limit, or that would take a party's draws over its cap or over what has been earned.
 //   - No trade draws that would leave a party with more open than its limits and its cap together.
-//   - Without credit, nothing is earned and nothing is drawn.
+//   - Outside a grace period, nothing is earned and nothing is drawn.
 package allowance
 
 import (
@@ -24,25 +24,25 @@ import (
 type Book struct {
 	// earned is how many cycles have been disturbed since the allowances last lapsed.
 	earned uint64
-	// credit is how many calm cycles it takes for them to lapse.
-	credit uint64
-	drawn  map[exposure.ID]protocol.Limits
+	// grace is how many calm cycles it takes for them to lapse.
+	grace uint64
+	drawn map[exposure.ID]protocol.Limits
 }
 
 // Disturbed returns the allowances of the next cycle, if that is disturbed, counts for so many, and gives an undated obligation so many tries.
 // They last for twice the disturbed cycles, and for as long as two short trades take to use up their tries, one after the other.
 func (b Book) Disturbed(counts, tries uint64) Book {
-	b.credit = max(b.credit, 2*tries) + 2
+	b.grace = max(b.grace, 2*tries) + 2
 	b.earned = min(b.earned+counts, protocol.MaxAllowance)
 	return b
 }
 
 // Calm returns the allowances of the next cycle, if that is not disturbed.
 func (b Book) Calm() Book {
-	if b.credit <= 1 {
+	if b.grace <= 1 {
 		return Book{}
 	}
-	b.credit--
+	b.grace--
 	return b
 }
 
@@ -70,7 +70,7 @@ func (b Book) After(d *Draws) Book {
 
 // Append appends the book's encoding.
 func (b Book) Append(to []byte) []byte {
-	to = wire.AppendUint(wire.AppendUint(to, b.earned), b.credit)
+	to = wire.AppendUint(wire.AppendUint(to, b.earned), b.grace)
 	return wire.AppendList(to, slices.SortedFunc(maps.Keys(b.drawn), exposure.ID.Compare), func(id exposure.ID, to []byte) []byte {
 		return b.drawn[id].Append(id.Append(to))
 	})
@@ -80,7 +80,7 @@ func (b Book) Append(to []byte) []byte {
 func Read(r *wire.Reader) Book {
 	b := Book{
 		earned: r.UpTo(protocol.MaxAllowance),
-		credit: r.Uint(),
+		grace:  r.Uint(),
 		drawn:  map[exposure.ID]protocol.Limits{},
 	}
 	var last exposure.ID

@@ -7,7 +7,7 @@ import (
 )
 
 // A trade that came from a queue, or got in while there could be one, might have been rejected without the outage, and may stay open for a month.
-// So a new trade is queued, even without credit, if it would have been within its mandates but for those. Any other is over as usual.
+// So a new trade is queued, even outside a grace period, if it would have been within its mandates but for those. Any other is over as usual.
 
 // A shadow is how a member's exposure would differ without the outage.
 type shadow struct {
@@ -51,13 +51,13 @@ func (x *Judge) shadeLater() {
 	}
 }
 
-// MayHavePassedQueue reports whether the obligation at a position is a venue's new trade, and has come with credit or behind a queue.
+// MayHavePassedQueue reports whether the obligation at a position is a venue's new trade, and has come in a grace period or behind a queue.
 func (r Reading) MayHavePassedQueue(position int) bool {
 	if r.judge == nil || !r.judge.admission.inForce || r.judge.admission.drains || position < r.book.Carried() {
 		return false
 	}
 	t := r.book.TradeAt(position)
-	return t.Venue != 0 && (r.hasCredit || r.isBehind(&t))
+	return t.Venue != 0 && (r.inGrace || r.isBehind(&t))
 }
 
 // mayJoin takes a new trade that is over by some figures, and notes it if only trades from a queue have made it so.

@@ -86,7 +86,7 @@ func (h *History) keepPatience(c *Commit) {
 		h.patience = h.outages.before(c.Cycle).patienceAfter(c.Cycle)
 	}
 	count, drains := intake.CountQueues(c.Net, c.Cycle, c.Queued()), c.Rules.GrantsAllowances()
-	if (drains || h.patience.credit == 0) && count.All == 0 {
+	if (drains || h.patience.grace == 0) && count.All == 0 {
 		h.patience = patience{}
 	}
 	if c.AnyNew && !drains || count.All != h.count.All {

@@ -20,9 +20,9 @@ const longestWaitMS = (protocol.MaxDays + 2) * 24 * 60 * 60 * 1000
 type patience struct {
 	// last is the last disturbed cycle.
 	last uint64
-	// credit is for how many cycles any trade may be queued. Each disturbed cycle adds two, and each other takes one.
-	credit uint64
-	// cycles is for how many that count a queued trade goes ahead of new ones. It is the highest credit since there was neither any, nor a queue.
+	// grace is for how many cycles any trade may be queued. Each disturbed cycle adds two, and each other takes one.
+	grace uint64
+	// cycles is for how many that count a queued trade goes ahead of new ones. It is the highest grace since there was neither any, nor a queue.
 	cycles uint64
 }
 
@@ -40,12 +40,12 @@ func (p patience) lingers(cycle uint64) bool { return cycle <= p.last+drainTimes
 // next returns that of the next cycle. Before the first mandate, no venue has anything to send.
 func (p patience) next(rules *protocol.Network, cycle uint64, log exposure.Log, disturbed bool) patience {
 	if !disturbed || log.TakenIn(cycle) == 0 {
-		p.credit = max(p.credit, 1) - 1
+		p.grace = max(p.grace, 1) - 1
 		return p
 	}
 	p.last = cycle
-	p.credit = max(p.credit, leastPatience(rules)) + 2
-	p.cycles = max(p.cycles, p.credit)
+	p.grace = max(p.grace, leastPatience(rules)) + 2
+	p.cycles = max(p.cycles, p.grace)
 	return p
 }
 
@@ -54,17 +54,17 @@ func (o outage) patienceAfter(cycle uint64) patience {
 	if !o.lingers(cycle) {
 		return patience{}
 	}
-	return patience{last: o.last, credit: max(o.last+o.patience+1, cycle) - cycle, cycles: o.patience}
+	return patience{last: o.last, grace: max(o.last+o.patience+1, cycle) - cycle, cycles: o.patience}
 }
 
 func (p patience) append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, p.last), p.credit), p.cycles)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, p.last), p.grace), p.cycles)
 }
 
 func readPatience(r *wire.Reader) patience {
 	return patience{
 		last:   r.Uint(),
-		credit: r.Uint(),
+		grace:  r.Uint(),
 		cycles: r.Uint(),
 	}
 }
@@ -109,7 +109,7 @@ func (r Reading) sortWaiters(news News) {
 func (j *waitJudge) mayQueue(position uint32, t *exposure.Trade) bool {
 	a := &j.judge.admission
 	_, joins := slices.BinarySearch(a.joining, position)
-	if t.Cycle == j.judge.Cycle && (a.drains || j.patience.credit == 0 && !joins && !j.isBehind(t)) {
+	if t.Cycle == j.judge.Cycle && (a.drains || j.patience.grace == 0 && !joins && !j.isBehind(t)) {
 		return false
 	}
 	return !j.book.EndsAnyway(int(position)) && !j.hopeless(t) && !j.tooOld(position, t)
@@ -129,7 +129,7 @@ func (j *waitJudge) tooOld(position uint32, t *exposure.Trade) bool {
 
 // Awaiting returns the sorted positions of the shortfalls that a queue may have caused. Those are in an account
 // that a queued trade would pay or deliver to, or another such shortfall's obligation would. The cycle spares them, as a late one does.
-// A venue's trade may hold the very room that the queue needs. So without credit, those are spared only while queued trades settle.
+// A venue's trade may hold the very room that the queue needs. So outside a grace period, those are spared only while queued trades settle.
 // It takes the sorted positions of the obligations that are held, and of all that are not tried.
 func (r Reading) Awaiting(shortfalls []netting.Shortfall, held, struck []uint32) (positions []uint32) {
 	if !r.HasWaiters() {
@@ -173,7 +173,7 @@ func (r Reading) Awaiting(shortfalls []netting.Shortfall, held, struck []uint32)
 		}
 	}
 	positions = slices.Compact(slices.Sorted(slices.Values(awaited[queued:])))
-	if !r.hasCredit && !r.settlesQueued(shortfalls, struck) {
+	if !r.inGrace && !r.settlesQueued(shortfalls, struck) {
 		return slices.DeleteFunc(positions, func(position uint32) bool { return r.book.TradeAt(int(position)).Venue != 0 })
 	}
 	return positions

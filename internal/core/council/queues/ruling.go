@@ -42,8 +42,8 @@ type Ruling struct {
 	revocable []uint32
 	// behind marks the members that have a queue which may still grow, as the cycle opens.
 	behind exposure.ByVenue[bool]
-	// countsForWaits says that the cycle uses up some of the queues' patience, and hasCredit that an outage is recent.
-	countsForWaits, hasCredit bool
+	// countsForWaits says that the cycle uses up some of the queues' patience, and inGrace that an outage is recent.
+	countsForWaits, inGrace bool
 }
 
 // A Reading is a ruling together with its book.
@@ -61,7 +61,7 @@ func (r *Ruling) Counts() *exposure.Counts { return r.judge.Counts }
 // Sort finds which obligations the cycle queues, and which it rejects though they had found room.
 func (r Reading) Sort(news News) {
 	r.countsForWaits = !news.disturbed
-	r.hasCredit = news.patience.credit > 0
+	r.inGrace = news.patience.grace > 0
 	switch {
 	case r.judge == nil:
 	case r.judge.admission.inForce:
@@ -78,7 +78,7 @@ func (r *Ruling) HasWaiters() bool {
 
 // DependsOnOutage reports whether the cycle, which was not known to be disturbed, would rule otherwise if it were.
 func (r *Ruling) DependsOnOutage() bool {
-	return r.HasWaiters() && (len(r.Over) > len(r.Queued) || len(r.Dropped) > 0 || !r.hasCredit)
+	return r.HasWaiters() && (len(r.Over) > len(r.Queued) || len(r.Dropped) > 0 || !r.inGrace)
 }
 
 // IsQueued reports whether the cycle queues the obligation at a position.

@@ -10,12 +10,12 @@ import (
 	"korvane.example/korvane/internal/base/host"
 )
 
-func TestAnUnauthenticatedClientReadsTheNotice(t *testing.T) {
+func TestAnUnauthenticatedClientReadsTheAnnouncement(t *testing.T) {
 	t.Parallel()
 	a, b := newPair(t).linked()
-	for _, notice := range []string{"", "news"} {
-		a.Post([]byte(notice))
-		if got, err := Enquire(t.Context(), host.Host{}, a.listener.Addr().String()); err != nil || string(got.Body) != notice || got.Key != a.key {
+	for _, announcement := range []string{"", "news"} {
+		a.Post([]byte(announcement))
+		if got, err := Enquire(t.Context(), host.Host{}, a.listener.Addr().String()); err != nil || string(got.Body) != announcement || got.Key != a.key {
 			t.Errorf("read %+v, error %v", got, err)
 		}
 	}
@@ -62,11 +62,11 @@ func TestANoticeCannotBeChangedOrReplayedOnItsWay(t *testing.T) {
 	if err := relay(func(answer []byte) []byte { old = slices.Clone(answer); return answer }); err != nil {
 		t.Fatal(err)
 	}
-	if err := relay(func([]byte) []byte { return old }); err != errForgedNotice {
+	if err := relay(func([]byte) []byte { return old }); err != errForgedAnnouncement {
 		t.Errorf("an old answer gave %v", err)
 	}
 	for _, at := range []int{0, 32, 64, len(old) - 1} {
-		if err := relay(func(answer []byte) []byte { answer[at]++; return answer }); err != errForgedNotice {
+		if err := relay(func(answer []byte) []byte { answer[at]++; return answer }); err != errForgedAnnouncement {
 			t.Errorf("an answer with byte %d changed gave %v", at, err)
 		}
 	}

@@ -18,19 +18,19 @@ import (
 // enquiry takes the place of the TLS handshake, none of which begins with this byte. A challenge follows it.
 const enquiry = '?'
 
-// maxNotice bounds what an enquirer reads.
-const maxNotice = 8 << 20
+// maxAnnouncement bounds what an enquirer reads.
+const maxAnnouncement = 8 << 20
 
-var errForgedNotice = errors.New("the notice is not signed for this enquiry")
+var errForgedAnnouncement = errors.New("the announcement is not signed for this enquiry")
 
-// A Notice is what a process has posted, as it stood when it was asked.
-type Notice struct {
+// An Announcement is what a process has posted, as it stood when it was asked.
+type Announcement struct {
 	// Key has signed it, for the network with this Genesis. It is for the enquirer to say whose key that is.
 	Key, Genesis [32]byte
 	Body         []byte
 }
 
-// A posted notice has been hashed once for all enquirers.
+// A posted announcement has been hashed once for all enquirers.
 type posted struct {
 	body []byte
 	hash [32]byte
@@ -39,7 +39,7 @@ type posted struct {
 // A challenge is drawn for each enquiry, so that an old answer is of no use.
 type challenge [16]byte
 
-// A seal goes before the body of a notice.
+// A seal goes before the body of an announcement.
 type seal struct {
 	Key, Genesis [32]byte
 	Signature    [ed25519.SignatureSize]byte
@@ -51,55 +51,55 @@ func (s seal) signed(c challenge, hash [32]byte) []byte {
 }
 
 // Post implements [Network].
-func (m *Transport) Post(notice []byte) {
-	notice = slices.Concat(m.config.Preface, notice)
-	m.notice.Store(&posted{body: notice, hash: sha256.Sum256(notice)})
+func (m *Transport) Post(announcement []byte) {
+	announcement = slices.Concat(m.config.Preface, announcement)
+	m.announcement.Store(&posted{body: announcement, hash: sha256.Sum256(announcement)})
 }
 
-// answerEnquiry says nothing if there is no notice yet.
+// answerEnquiry says nothing if there is no announcement yet.
 func (m *Transport) answerEnquiry(raw net.Conn) {
 	var c challenge
 	_, err := io.ReadFull(raw, c[:])
-	notice := m.notice.Load()
-	if err != nil || notice == nil {
+	announcement := m.announcement.Load()
+	if err != nil || announcement == nil {
 		return
 	}
 	s := seal{Key: m.key, Genesis: m.config.Genesis}
-	copy(s.Signature[:], ed25519.Sign(m.config.Key, s.signed(c, notice.hash)))
+	copy(s.Signature[:], ed25519.Sign(m.config.Key, s.signed(c, announcement.hash)))
 	if binary.Write(raw, binary.BigEndian, s) == nil {
-		_, _ = raw.Write(notice.body) // The enquirer asks again.
+		_, _ = raw.Write(announcement.body) // The enquirer asks again.
 	}
 }
 
-// Enquire reads the notice of whoever listens for peers at an address. The enquirer shows no key, so
+// Enquire reads the announcement of whoever listens for peers at an address. The enquirer shows no key, so
 // this works between nodes that do not know each other.
-func Enquire(ctx context.Context, from host.Host, address string) (Notice, error) {
+func Enquire(ctx context.Context, from host.Host, address string) (Announcement, error) {
 	raw, err := from.Dialer(new(net.Dialer))(ctx, "tcp", address)
 	if err != nil {
-		return Notice{}, err
+		return Announcement{}, err
 	}
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	var greeted [len(greeting)]byte
 	if _, err := io.ReadFull(raw, greeted[:]); err != nil {
-		return Notice{}, err
+		return Announcement{}, err
 	}
 	if greeted != greeting {
-		return Notice{}, errGreeting
+		return Announcement{}, errGreeting
 	}
 	var c challenge
 	rand.Read(c[:])
 	if _, err := raw.Write(append([]byte{enquiry}, c[:]...)); err != nil {
-		return Notice{}, err
+		return Announcement{}, err
 	}
 	var s seal
 	if err := binary.Read(raw, binary.BigEndian, &s); err != nil {
-		return Notice{}, err
+		return Announcement{}, err
 	}
 	// A relay may end the connection with a reset. It is the signature that says whether the body is whole.
-	body, err := io.ReadAll(io.LimitReader(raw, maxNotice))
+	body, err := io.ReadAll(io.LimitReader(raw, maxAnnouncement))
 	if !ed25519.Verify(s.Key[:], s.signed(c, sha256.Sum256(body)), s.Signature[:]) {
-		return Notice{}, cmp.Or(err, errForgedNotice)
+		return Announcement{}, cmp.Or(err, errForgedAnnouncement)
 	}
-	return Notice{Key: s.Key, Genesis: s.Genesis, Body: body}, nil
+	return Announcement{Key: s.Key, Genesis: s.Genesis, Body: body}, nil
 }
