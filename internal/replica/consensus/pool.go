@@ -304,9 +304,11 @@ func (p *pool) ready() <-chan struct{} {
 }
 
 // oldest returns the entries for a block of the given size, leaving them queued.
-// The first is taken whatever its size.
+// The first is taken whatever its size. A small block also takes one urgent entry beyond its room, since
+// a cycle waits for both ledgers' receipts, and the long one would otherwise follow the short one by a block.
 func (p *pool) oldest(room int) (entries [][]byte) {
 	const framing = 8
+	stretches := room <= MaxEntry // It then stays far below maxBlock.
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for class := range p.queues {
@@ -315,7 +317,11 @@ func (p *pool) oldest(room int) (entries [][]byte) {
 		}
 		for element := p.queues[class].Front(); element != nil; element = element.Next() {
 			entry := element.Value.(*pending).entry
-			room -= len(entry) + framing
+			if size := len(entry) + framing; size > room && class == 0 && stretches {
+				stretches = false
+			} else {
+				room -= size
+			}
 			if room < 0 && len(entries) > 0 || len(entries) == maxEntries {
 				return entries
 			}

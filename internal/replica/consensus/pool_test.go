@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,5 +56,33 @@ func TestAnEntryThatIsWithheldIsSentAsSoonAsItMayBe(t *testing.T) {
 	withheld = false
 	if due := p.tick(now.Add(time.Hour+forwardAfter), false); len(due) != 1 {
 		t.Errorf("it then sends %q", due)
+	}
+}
+
+func TestALongUrgentEntryGoesInTheSameBlockAsAShortOne(t *testing.T) {
+	const room, short, long = 128 << 10, 100, 300 << 10
+	for _, c := range []struct {
+		room                 int
+		urgent, others, want []int // Their lengths.
+	}{
+		{room: room, urgent: []int{short, long}, others: []int{short}, want: []int{short, long, short}},
+		{room: room, urgent: []int{long, short}, want: []int{long, short}},
+		{room: room, urgent: []int{long, short, long}, want: []int{long, short}},
+		{room: room, urgent: []int{short}, others: []int{long}, want: []int{short}},
+		{room: room, urgent: []int{long}, others: []int{long}, want: []int{long}},
+		{room: room, others: []int{long, short}, want: []int{long}},
+		{room: maxBlock, urgent: []int{MaxEntry, MaxEntry, MaxEntry}, want: []int{MaxEntry, MaxEntry}},
+	} {
+		p := newPool(0, 1)
+		for i, length := range slices.Concat(c.urgent, c.others) {
+			p.add(0, [32]byte{byte(i)}, i < len(c.urgent), make([]byte, length), true)
+		}
+		var got []int
+		for _, entry := range p.oldest(c.room) {
+			got = append(got, len(entry))
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("of %v urgent and %v other bytes, a block of %d takes %v, and not %v", c.urgent, c.others, c.room, got, c.want)
+		}
 	}
 }
