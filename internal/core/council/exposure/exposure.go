@@ -145,6 +145,9 @@ func (c *Counts) Judge(cycle uint64, r intake.Run, terms []netting.Obligation, f
 	c.Seek(r.Mandates)
 	accounts := c.Of(r.Venue)
 	for i := range terms {
+		if i%readAhead == 0 {
+			c.warm(accounts, terms[i:min(len(terms), i+readAhead)])
+		}
 		o := &terms[i]
 		buyer, seller := &accounts[o.Buyer], &accounts[o.Seller]
 		bought, sold := c.parts(o)
@@ -161,6 +164,24 @@ func (c *Counts) Judge(cycle uint64, r intake.Run, terms []netting.Obligation, f
 		seller.Add(sold)
 	}
 	return over
+}
+
+// readAhead is how many obligations Judge reads the accounts of together.
+const readAhead = 64
+
+// warm reads what some obligations are judged by, so that the processor can wait for many cache misses at once. Its result means nothing.
+//
+//go:noinline
+func (c *Counts) warm(accounts []Account, terms []netting.Obligation) (sum uint64) {
+	for i := range terms {
+		o := &terms[i]
+		buyer, seller := &accounts[o.Buyer], &accounts[o.Seller]
+		sum += buyer.Cash.Saturated() + buyer.Limits.Face + seller.Cash.Saturated() + seller.Limits.Face
+		if int(o.Security) < len(c.faceValues) {
+			sum += c.faceValues[o.Security]
+		}
+	}
+	return sum
 }
 
 // Refuse tells outlooks of an obligation for which its cycle has no room.
