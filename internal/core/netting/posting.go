@@ -38,8 +38,8 @@ func (l *byLane) post(post func(positions []uint32)) {
 	})
 }
 
-// postings has the deliveries that are not yet in the sums.
-type postings struct {
+// A postQueue has the deliveries that are not yet in the sums.
+type postQueue struct {
 	unposted byLane
 	waiting  int // how many those are
 	// posting is nil, or is told how the posting of underway has ended. Until then the securities accounts and Tally.named belong to that.
@@ -47,13 +47,13 @@ type postings struct {
 	underway byLane
 }
 
-func (p *postings) postLater(position uint32, security protocol.Asset) {
+func (p *postQueue) postLater(position uint32, security protocol.Asset) {
 	p.unposted[laneOf(security)] = append(p.unposted[laneOf(security)], position)
 	p.waiting++
 }
 
 // awaitPosting waits for any that is under way, and passes on its panic.
-func (p *postings) awaitPosting() {
+func (p *postQueue) awaitPosting() {
 	if p.posting == nil {
 		return
 	}
@@ -65,7 +65,7 @@ func (p *postings) awaitPosting() {
 }
 
 // postDeliveries posts all that wait.
-func (p *postings) postDeliveries(post func(positions []uint32)) {
+func (p *postQueue) postDeliveries(post func(positions []uint32)) {
 	p.awaitPosting()
 	p.unposted.post(post)
 	p.waiting = 0
