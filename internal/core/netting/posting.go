@@ -17,8 +17,6 @@ const (
 	lanes = 64
 	// postingRows is how many obligations are gathered before their deliveries are posted, lane by lane.
 	postingRows = 1 << 15
-	// mostUnposted is how many are gathered while the lanes are busy, before the tally waits for those.
-	mostUnposted = 4 * postingRows
 	// overlap is how many obligations one core works on together.
 	overlap = 64
 )
@@ -28,22 +26,19 @@ func laneOf(security protocol.Asset) int { return int(security % lanes) }
 // byLane has the positions of some deliveries, oldest first.
 type byLane [lanes][]uint32
 
-// post has each lane post its own, a few at a time, and empties it.
-func (l *byLane) post(post func(positions []uint32)) {
-	parallel.GuardedEach(lanes, func(lane int) {
-		for positions := range slices.Chunk(l[lane], overlap) {
-			post(positions)
-		}
-		l[lane] = l[lane][:0]
-	})
+// post has a lane post its own, a few at a time, and empties it.
+func (l *byLane) post(lane int, post func(positions []uint32)) {
+	for positions := range slices.Chunk(l[lane], overlap) {
+		post(positions)
+	}
+	l[lane] = l[lane][:0]
 }
 
 // A postQueue has the deliveries that are not yet in the sums.
 type postQueue struct {
 	unposted byLane
 	waiting  int // how many those are
-	// posting is nil, or is told how the posting of underway has ended. Until then the securities accounts and Tally.named belong to that.
-	posting  chan string
+	// underway is empty between calls.
 	underway byLane
 }
 
@@ -52,36 +47,67 @@ func (p *postQueue) postLater(position uint32, security protocol.Asset) {
 	p.waiting++
 }
 
-// awaitPosting waits for any that is under way, and passes on its panic.
-func (p *postQueue) awaitPosting() {
-	if p.posting == nil {
-		return
-	}
-	problem := <-p.posting
-	p.posting = nil
-	if problem != "" {
-		panic(problem)
-	}
-}
-
 // postDeliveries posts all that wait.
 func (p *postQueue) postDeliveries(post func(positions []uint32)) {
-	p.awaitPosting()
-	p.unposted.post(post)
+	parallel.GuardedEach(lanes, func(lane int) { p.unposted.post(lane, post) })
 	p.waiting = 0
 }
 
-// beginPosting has the new deliveries posted in the background, unless the lanes are busy and more can be gathered.
-func (t *Tally) beginPosting() {
-	if busy := t.posting != nil && len(t.posting) == 0; busy && t.waiting < mostUnposted {
-		return
+// enterLists stores the obligations that are still in their lists.
+func (t *Tally) enterLists() {
+	var part [][]Obligation
+	count := 0
+	for _, list := range t.lists {
+		for some := range slices.Chunk(list, postingRows) {
+			part = append(part, some)
+			count += len(some)
+			if count >= postingRows {
+				t.enterAndPost(part)
+				part = part[:0]
+				count = 0
+			}
+		}
 	}
-	t.awaitPosting()
+	if count > 0 {
+		t.enterAndPost(part)
+	}
+	t.lists = nil
+	t.starts = nil
+}
+
+// enterAndPost stores some obligations, and meanwhile posts the deliveries that wait.
+func (t *Tally) enterAndPost(lists [][]Obligation) {
+	if t.assets == nil {
+		t.assets = make([]asset, protocol.Cash+1)
+	}
 	t.underway, t.unposted = t.unposted, t.underway
 	t.waiting = 0
-	ended, poster := make(chan string, 1), t.poster()
-	t.posting = ended
-	go func() { ended <- parallel.Catch(func() { t.underway.post(poster.deliverNew) }) }()
+	poster, last := t.poster(), protocol.Cash
+	parallel.GuardedEach(1+lanes, func(task int) {
+		if task == 0 {
+			last = t.enterAll(lists)
+		} else {
+			t.underway.post(task-1, poster.deliverNew)
+		}
+	})
+	t.assets = extended(t.assets, max(len(t.assets), int(last)+1))
+}
+
+// enterAll returns the highest of the obligations' securities.
+func (t *Tally) enterAll(lists [][]Obligation) (last protocol.Asset) {
+	for _, list := range lists {
+		for i := range list {
+			t.enter(&list[i])
+			last = max(last, list[i].Security)
+		}
+	}
+	return last
+}
+
+// postAll brings the sums up to date with all that has been added.
+func (t *Tally) postAll() {
+	t.enterLists()
+	t.postDeliveries(t.poster().deliverNew)
 }
 
 // A poster has what the lanes need of a tally, as it was when they began. The tally may meanwhile append rows, and change its cash accounts.

@@ -9,10 +9,10 @@ import (
 )
 
 // New securities, new members and wide amounts keep coming, since each makes the tally grow a list that the lanes read.
-func TestPostingInTheBackgroundLeavesTheSameBook(t *testing.T) {
+func TestPostingBesideStoringLeavesTheSameBook(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 45))
 	beside, inTurn := NewTally(Limits{}, nil), NewTally(Limits{}, nil)
-	for batch := range 3 * mostUnposted / 1000 {
+	for batch := range 10 * postingRows / 1000 {
 		terms := make([]Obligation, 1000)
 		for i := range terms {
 			buyer := protocol.Member(dice.IntN(10 + batch))
@@ -23,7 +23,10 @@ func TestPostingInTheBackgroundLeavesTheSameBook(t *testing.T) {
 		}
 		beside.Add(terms)
 		inTurn.Add(terms)
-		inTurn.postDeliveries(inTurn.poster().deliverNew)
+		inTurn.postAll()
+		if last := beside.Len() - 1; beside.Terms(last) != terms[len(terms)-1] {
+			t.Fatalf("obligation %d is %v", last, beside.Terms(last))
+		}
 	}
 	beside.Open(nil)
 	inTurn.Open(nil)
