@@ -3,13 +3,13 @@
 ## The problem
 
 At 595e46c8 spec/ had 40,773 words by `wc -w`. Of those, 2,167 were generated and 1,659 were in spec/history, which left 36,947 against a budget of 20,000. It mixed four things: bytes and replicated rules, the tuning of our nodes and SDK, each earlier version's rules inline, and second copies of the schema's comments and the operators' pages.
-It had once been cut by shortening its sentences, and the result was hard to act on.
+Its sentences were already too dense to act on.
 
 ## Options
 
 | option | words that it takes from spec/ | chosen |
 | --- | --- | --- |
-| Shorten the sentences again | not tried | No. That is what had made the pages hard to read. |
+| Shorten the sentences | not tried | No. They were already too dense. |
 | Move the costs of messages and the coupons' ids, unchanged | 4,890 | Yes. Another implementation need follow neither. |
 | Move other notes on our code to its packages: heartbeats and delayed cuts, the queue and pacing of `Submit`, a gateway's records, missed cycles, recoveries' files, the vectors' sections | 4,200 | Yes |
 | Say in each call's comment whom to believe, and generate the list; likewise the kinds of claim | 1,650 | Yes. The generator refuses a call whose comment does not say. |
