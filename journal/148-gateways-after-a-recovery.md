@@ -42,3 +42,9 @@ A hold that is given while its shard is away [comes too late](bugs/retried-hold-
 | The cut waits for the shard, as it does for the council | Motions take effect at cuts. A stolen key could not be replaced, nor settlement halted, while the other shards still take its rows |
 | It waits for one cycle at most | It helps only in an outage that is shorter than a cycle, and delays the first cycle after each by 10 s |
 | A cycle that is cut while a shard is away carries all that shard's trades | It is the real cure, but a new rule of netting and of the audit. Other shards' trades that rely on those would fail with them |
+
+## The SDK was not split
+
+Operators' and recovery calls were to leave `client`, so that its page shows only what a member needs. No move of whole files does that.
+68e3ceba's manual names `Client.AsOperator`, so that must stay, and its `Approve` checks a recovery's gaps with the recovery code. The other calls are methods on the unexported polls and connections, which would first have to become a package of their own, with their tests.
+An export, a watcher and a decree could then move, at the price of a change to each of their callers.
