@@ -72,8 +72,10 @@ func TestABackupIsLockedThoughARecoveryHasLostTheLaterSeals(t *testing.T) {
 			// It has sealed nothing, so the latest copy can still go on, with all that it has open.
 			f.whileStopped(func() { f.copyFolder(f.dir, latest) })
 			f.give("Q", largePayment, "FOLDER_LOCKED")
-			if f.vouchAs("olive") || f.vouchAs("olive") {
-				t.Fatal("one person has unlocked it")
+			for range 2 {
+				if f.vouchAs("olive") {
+					t.Fatal("one person has unlocked it")
+				}
 			}
 			f.give("Q", largePayment, "FOLDER_LOCKED")
 			if !f.vouchAs("peter") {
