@@ -280,7 +280,7 @@ func (n *Node) mostlyAnswered(e machine.Entry) bool {
 }
 
 // HoldFor has this node begin no block until it has entries for all these slots,
-// or the limit has passed. It replaces any earlier hold.
+// or the limit has passed. A late first entry renews that for half as long. It replaces any earlier hold.
 func (n *Node) HoldFor(limit time.Duration, slots ...protocol.Slot) {
-	n.Orderer.holdFor(limit, slots, n.Attester.Attested)
+	n.Orderer.holdRenewably(limit, slots, n.Attester.Attested)
 }

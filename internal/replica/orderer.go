@@ -86,6 +86,7 @@ func (o *Orderer) Proposed() (height uint64, imminent bool) { return o.log.Propo
 
 // submitCommon is Submit for an entry that each peer puts together for itself.
 func (o *Orderer) submitCommon(e machine.Entry) {
+	o.renewHold(e.Claim.Slot)
 	if err := o.log.Submit(e.Encode(), false); err != nil {
 		o.logger.Debug("the log did not take an entry", "slot", e.Claim.Slot, "err", err)
 	}
@@ -102,6 +103,39 @@ type hold struct {
 	// Once the log has ordered this cut, it is held for afterCut.
 	cut      protocol.Slot
 	afterCut time.Duration
+	// renewal outlasts its hold, until the first of its entries comes or another hold begins.
+	renewal renewal
+}
+
+// A renewal begins a hold again when the first of its entries comes, if that is late. The fifth authority may net long after this one,
+// and the first receipt shows that it has. The second then follows within a block's time.
+type renewal struct {
+	slots    []protocol.Slot
+	attested func(protocol.Slot) bool
+	from     time.Time
+	limit    time.Duration
+}
+
+// holdRenewably is holdFor, but once the first entry has come, the rest are awaited for half the limit at least.
+func (o *Orderer) holdRenewably(limit time.Duration, slots []protocol.Slot, attested func(protocol.Slot) bool) {
+	o.holdFor(limit, slots, attested)
+	o.hold.mu.Lock()
+	defer o.hold.mu.Unlock()
+	o.hold.renewal = renewal{slots: slots, attested: attested, from: time.Now().Add(limit / 2), limit: limit / 2}
+}
+
+func (o *Orderer) renewHold(coming protocol.Slot) {
+	h := &o.hold
+	h.mu.Lock()
+	r := h.renewal
+	first := slices.Contains(r.slots, coming)
+	if first {
+		h.renewal = renewal{}
+	}
+	h.mu.Unlock()
+	if first && time.Now().After(r.from) {
+		o.holdFor(r.limit, r.slots, r.attested)
+	}
 }
 
 // nettingSlot stands in a hold for the council's first word on a cut. No entry has it.
@@ -138,6 +172,7 @@ func (o *Orderer) holdFor(limit time.Duration, slots []protocol.Slot, attested f
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.awaited = slices.DeleteFunc(slices.Clone(slots), attested)
+	h.renewal = renewal{}
 	o.log.Hold(len(h.awaited) > 0)
 	if h.limit != nil {
 		h.limit.Stop()
