@@ -77,6 +77,22 @@ func (r *run) keepAccount(dice *rand.Rand) {
 	r.enact(r.ctx, dice, change{kind: reinstate, name: firms[0]})
 }
 
+// suspendOwners suspends each ward in turn, and has every account buy before and meanwhile. So the record shows whom the network takes for an account's owner.
+func (r *run) suspendOwners(dice *rand.Rand) {
+	ed := r.known().latest()
+	buy := func() {
+		for _, account := range slices.Concat(ed.accountsOf(wards[0]), ed.accountsOf(wards[1])) {
+			r.submit(account, r.obligation(account, rich[1], securities[0], 1, 1))
+		}
+	}
+	for _, ward := range wards {
+		buy()
+		r.enact(r.ctx, dice, change{kind: suspend, name: ward})
+		buy()
+		r.enact(r.ctx, dice, change{kind: reinstate, name: ward})
+	}
+}
+
 // accountEndings counts the ways in which accounts' trades ended, so that a report shows what was mixed.
 func (j *judge) accountEndings() {
 	for _, t := range j.obligations() {

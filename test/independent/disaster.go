@@ -37,6 +37,12 @@ func endsInDisaster(seed uint64) bool { return seed >= 1e6 && seed%8 == 0 }
 func (r *run) loseAGroup(outer context.Context, stopWriting, abandon func()) error {
 	ctx := r.ctx
 	d := r.newRescue(outer, abandon, pick(r.dice("lost"), []protocol.Group{protocol.Council, protocol.Council, protocol.TitleNet, protocol.ReserveLedger}))
+	withAccount := r.seed%16 == 8 && len(r.agenda) == 0
+	if withAccount {
+		if err := r.await("a client account to move", func(context.Context) { r.keepAccount(r.dice("account")) }); err != nil {
+			return err
+		}
+	}
 	if d.dice.IntN(3) == 0 {
 		var c change
 		d.newcomer, c = d.nominate(pick(d.dice, without(everyNode, groups[d.lost])))
@@ -51,7 +57,10 @@ func (r *run) loseAGroup(outer context.Context, stopWriting, abandon func()) err
 	if stopWriting(); len(r.agenda) > 0 {
 		d.endRecord()
 	}
-	return d.recover()
+	if err := d.recover(); err != nil || !withAccount || ctx.Err() != nil {
+		return err
+	}
+	return r.await("an owner's suspension", func(context.Context) { r.suspendOwners(r.dice("owners")) })
 }
 
 // A rescue is the loss of one group, and its recovery.

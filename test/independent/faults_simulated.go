@@ -66,10 +66,21 @@ func (e *episode) onLines(line simulation.Line) {
 	e.linger()
 	for _, node := range nodes {
 		e.world.SetLine(protocol.NodeID(node), e.usualLine(node))
-		if backlog := e.world.Backlog(protocol.NodeID(node)); backlog > 0 {
+		if backlog := excusable(e.world.Backlog(protocol.NodeID(node)), line); backlog > 0 {
 			e.record.add(entry{Kind: noteBacklog, Sent: now() + backlog.Microseconds(), Nodes: []int{node}})
 		}
 	}
+}
+
+// mostBacklog is how many bytes may wait on a thin line and still count as its fault. Honest nodes have left up to 420 KB.
+const mostBacklog = 1 << 20
+
+// excusable cuts a line's backlog to that, so that a node which floods the line earns no longer an excuse.
+func excusable(backlog time.Duration, line simulation.Line) time.Duration {
+	if line.Rate == 0 {
+		return 0
+	}
+	return min(backlog, mostBacklog*time.Second/time.Duration(line.Rate))
 }
 
 // flap cuts a new third of the links, each one way, several times a cycle.

@@ -25,6 +25,8 @@ type cycleFacts struct {
 	earned credit
 
 	excluded []*pb.Obligation
+	// withheld has what was due, and was not tried since a party held it.
+	withheld []*trade
 	// settled and leftOut are the obligations that the last attempt tried.
 	settled, leftOut []*trade
 	// cover is the outflow of all that the last attempt tried, and gross of all that any may have.
@@ -229,6 +231,9 @@ func (j *judge) netting() {
 			}
 			if j.waits(t, uint64(number)) && t.final.Cycle > uint64(number) {
 				continue
+			}
+			if j.heldBy(t, uint64(number)) != 0 && !j.waits(t, uint64(number)) && (t.final.Cycle > uint64(number) || t.final.Refusal.GetReason() == "HELD") {
+				c.withheld = append(c.withheld, t)
 			}
 			if tried, queued := t.queued[uint64(number)]; queued && !tried || j.heldBy(t, uint64(number)) != 0 && t.final.Cycle > uint64(number) {
 				carried++

@@ -168,12 +168,24 @@ func (j *judge) nettingCosts() {
 		}
 		j.saw(excludedFairly, "a root cause", !short.KnockOn)
 		if short.KnockOn {
-			failed := slices.ContainsFunc(j.cycles[t.final.Cycle].excluded, func(o *pb.Obligation) bool {
-				return o.Seller == short.Member && short.Asset == cash && o.Cash > 0 || o.Buyer == short.Member && short.Asset == o.Isin && o.Quantity > 0
-			})
-			j.hold(excludedFairly, "a knock-on is of an asset that somebody failed to give that member in that cycle", failed, id, t.final)
+			j.hold(excludedFairly, "a knock-on is of an asset that somebody failed to give that member in that cycle", j.wasFailed(short, t.final.Cycle), id, t.final)
 		}
 	}
+}
+
+// wasFailed reports whether a member was to get an asset by a trade that a cycle left out, or that only its counterparty held.
+func (j *judge) wasFailed(short *pb.Shortfall, cycle uint64) bool {
+	giver := func(o *pb.Obligation) pb.Party {
+		switch {
+		case o.Seller == short.Member && short.Asset == cash && o.Cash > 0:
+			return buyer
+		case o.Buyer == short.Member && short.Asset == o.Isin && o.Quantity > 0:
+			return seller
+		}
+		return 0
+	}
+	return slices.ContainsFunc(j.cycles[cycle].excluded, func(o *pb.Obligation) bool { return giver(o) != 0 }) ||
+		slices.ContainsFunc(j.cycles[cycle].withheld, func(t *trade) bool { return giver(t.saved) == j.heldBy(t, cycle) })
 }
 
 func (j *judge) commitProofs() {

@@ -7,10 +7,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/test/simulation"
 )
 
 // A story is what the judge has learnt of a run with cycles of ten seconds, in whose third a ledger is away for three.
@@ -118,6 +120,27 @@ func TestAThinLineExcusesAnOutageOnlyUntilItsBacklogHasArrived(t *testing.T) {
 		s.cycles[cycle].Disturbed = true
 		if broken := s.brokenRules(); (broken == nil) != excused {
 			t.Errorf("cycle %d is disturbed, and the judge finds %q", cycle, broken)
+		}
+	}
+}
+
+func TestAFloodOfAThinLineEarnsNoLongerAnExcuse(t *testing.T) {
+	line := simulation.Line{Rate: mostBacklog / 8}
+	for backlog, want := range map[time.Duration]time.Duration{time.Second: time.Second, time.Hour: 8 * time.Second} {
+		if got := excusable(backlog, line); got != want {
+			t.Errorf("of a backlog of %v, %v is excused, and not %v", backlog, got, want)
+		}
+	}
+}
+
+func TestOnlyACounterpartysHoldExplainsAKnockOn(t *testing.T) {
+	for holder, want := range map[pb.Party]bool{buyer: true, seller: false} {
+		s := newStory()
+		hold := version{requestID: requestID{identity: identityOf(s.queued.saved), sender: holder}}
+		s.modified = map[version]acknowledgement{hold: {terms: &pb.Obligation{Hold: true}, cycle: 3}}
+		s.cycles[3].withheld = []*trade{s.queued}
+		if got := s.wasFailed(&pb.Shortfall{Member: "bob", Asset: cash}, 3); got != want {
+			t.Errorf("with a hold by %v, the seller was failed: %t", holder, got)
 		}
 	}
 }
