@@ -29,6 +29,7 @@ func holdersCommand() *cobra.Command {
 		Long: `Holders lists each member's units of one security, and how many of those are pledged as margin or
 guarantee. Two replicas agree on it. Bonds in a repo count for the member that holds them.
 What has moved since the last cycle settled is in the next cycle's list.
+If the cycle lies in the gap of a recovery, it prints the list, says LOST_HISTORY, and exits with 3.
 
 Give the output of --csv to the paying agent, for 'korvane coupon' and 'korvane redeem'.`,
 		Example: `  korvane holders --isin XS0000000009 --day 20270114 --csv > holders.csv`,
@@ -61,8 +62,21 @@ Give the output of --csv to the paying agent, for 'korvane coupon' and 'korvane 
 		if !c.json && !c.csv {
 			fmt.Fprintf(out.out, "%d holders have %d of %s, after cycle %d\n", len(list.Holders), outstanding, list.ISIN, list.Cycle)
 		}
-		return out.flush()
+		if err := out.flush(); err != nil {
+			return err
+		}
+		return c.checkGaps(ctx, list.Cycle)
 	})
+}
+
+// checkGaps comes after the list is printed, since the issuer needs even a doubtful one, to correct it.
+func (c *caller) checkGaps(ctx context.Context, cycle uint64) error {
+	if err := c.refresh(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	return servicingError(servicing.CheckGaps(ctx, c.network.Amendments(), c.network.Recoveries(), c.Handle, cycle))
 }
 
 // recordCycle returns the cycle that was given, or a day's last, or else the last that has settled. It fails for one that has not closed.
