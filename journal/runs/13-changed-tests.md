@@ -626,3 +626,11 @@ The same reader found the model of forward sides in 9d1e5740 stricter than befor
 
 `TestABackupIsLockedThoughARecoveryHasLostTheLaterSeals` is no longer expected to fail. Its council now tells of its recovery, as a real one does, and it demands more: no kind of call is answered or signed.
 The gateway's `sameLog` leaves out the new table `doubt`, which like `lock` is each copy's own.
+
+## A knock-on from a hold, and a cap on a thin line's excuse
+
+The independent judge wanted every knock-on to be of an asset that a trade which was *left out* would have brought. [A real run](fifteenth-hunt-promises.md) had a member that was short only because its counterparty held a delivery.
+The council counts that as a knock-on on purpose, and promise 11 agrees. The rule now also takes a trade that was due and that only the counterparty held. The member's own hold is still no excuse. That is looser, and has yet to have a second reader.
+
+A thin line's backlog now excuses only as long as 1 MiB takes on that line. In 12 seeds, honest nodes left at most 420 KB. That is stricter.
+The disaster seeds that leave 8 when divided by 16 now also move a client account. No seed that CI played is among them.

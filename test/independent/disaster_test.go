@@ -11,6 +11,9 @@ import (
 // These seeds lose the council and ReserveLedger.
 const lostCouncilSeed, lostLedgerSeed = 1000048, 1000112
 
+// This one loses the council after a client account has moved.
+const lostAccountSeed = 1000168
+
 func afterRecovery(j *judge, e *entry) bool { return e.Sent > j.notesOf(noteRecovered)[0].Got }
 
 var doctorsOfRecovery = []doctor{

@@ -153,7 +153,7 @@ func TestSimulatedSeeds(t *testing.T) {
 		t.Errorf("the order of timers depends on their addresses:\n%s%s", one, other)
 	}
 	seeds, _ := parseSeeds(fmt.Sprint("1-", fixedSeeds), "")
-	seeds = append(seeds, lostCouncilSeed, lostLedgerSeed, firstDuskSeed, firstDuskSeed+8*duskOfQueues, firstDuskSeed+8*duskOfNight, seeds[0])
+	seeds = append(seeds, lostCouncilSeed, lostLedgerSeed, lostAccountSeed, firstDuskSeed, firstDuskSeed+8*duskOfQueues, firstDuskSeed+8*duskOfNight, seeds[0])
 	traces := map[uint64]string{}
 	s.playAll(t.Context(), seeds, func(e ending) bool {
 		_, trace, _ := strings.Cut(e.output, tracePrefix)
