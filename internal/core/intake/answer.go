@@ -23,6 +23,7 @@ type answering struct {
 	// taken has the short keys that this batch has put in the index.
 	taken   *keySieve
 	scratch []byte
+	cursor  pageCursor // among the rows of earlier batches
 	// passed has, for each venue, the timings with which a plain row of this batch has passed every rule.
 	passed [protocol.MaxVenues + 1]timingSet
 	// mandated outlasts the batch.
@@ -80,6 +81,7 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 		panic(fmt.Sprintf("five authorities vouched for batch %x, which is not one of shard %d", hash, s.index))
 	}
 	a.batch = batch
+	a.cursor = pageCursor{}
 	a.earliest, a.latest = s.net.Window(s.closed + 1)
 	a.lifted = s.liftsSince(batch.Came.Cycle)
 	a.saved = savedBatch{first: s.saved, height: height, mandates: s.governance.Mandates().Changes(), terms: batch.terms[:0], borrowed: true}

@@ -165,6 +165,7 @@ func BenchmarkRetained(b *testing.B) {
 		k.must(err)
 		k.open()
 		b.ReportMetric(k.take(10*tenth, min(tenth, 100), 0, 0), "empty-ns/row")
+		b.ReportMetric(k.take(10*tenth, min(tenth, 100), 1, 1), "recent-retry-ns/row")
 		for i := range 10 {
 			b.ReportMetric(k.take(i*tenth, tenth, 0, 0), "last-ns/row")
 			if i%3 == 0 && i < 9 {

@@ -100,6 +100,8 @@ func (s *Shard) tradeUnder(key []byte) (trade savedTrade, found bool) {
 		return trade, false
 	case number.batch() > s.open.last:
 		trade = s.answering.trade(s.records, number.row())
+	case s.answering.batch != nil: // Nobody else reads the shard meanwhile.
+		trade = s.answering.cursor.trade(s.records, s.layouts.get(s.records, s.index, number.batch()), number.row())
 	default:
 		trade = s.layouts.get(s.records, s.index, number.batch()).trade(s.records, number.row())
 	}

@@ -111,16 +111,33 @@ func (l *layout) saves(row int) bool { return l.pages[row/pageRows].passed&(1<<(
 
 // trade reads one row that saved a trade.
 func (l *layout) trade(records machine.Records, number int) savedTrade {
-	at := number / pageRows
-	rows := l.rows(records, at, at+1, true)
-	trade := savedTrade{cycle: l.cycle, index: l.pages[at].first}
-	for i := at * pageRows; i < number; i++ {
-		rows.read(&trade.Row)
-		if l.saves(i) {
-			trade.index += uint32(trade.PartCount())
+	var c pageCursor
+	return c.trade(records, l, number)
+}
+
+// A pageCursor stands after the last row that it read. A call that is sent again has its rows in the order in which they were saved, so
+// each page is read and checked once for them, and not once for each. The zero value stands nowhere.
+type pageCursor struct {
+	layout *layout
+	rows   rowReader
+	page   int
+	next   int    // the number of the row at which it stands
+	index  uint32 // the position that this row has, if it saved anything
+}
+
+// trade reads one row that saved a trade.
+func (c *pageCursor) trade(records machine.Records, l *layout, number int) savedTrade {
+	if page := number / pageRows; c.layout != l || c.page != page || number < c.next {
+		*c = pageCursor{layout: l, rows: l.rows(records, page, page+1, true), page: page, next: page * pageRows, index: l.pages[page].first}
+	}
+	trade := savedTrade{cycle: l.cycle}
+	for ; c.next <= number; c.next++ {
+		c.rows.read(&trade.Row)
+		trade.index = c.index
+		if l.saves(c.next) {
+			c.index += uint32(trade.PartCount())
 		}
 	}
-	rows.read(&trade.Row)
 	trade.pair = trade.completeSaved(records, Ref{Cycle: l.cycle, Index: trade.index})
 	return trade
 }
