@@ -43,10 +43,7 @@ func (l *laggards) end(id protocol.NodeID, began time.Time, ordered bool, now ti
 	if ordered && began.After(l.answered[own]) {
 		l.answered[own] = began
 	}
-	// Byzantine nodes can answer a retry at once with an old proof, so it takes an honest one to overtake.
-	answered := l.answered
-	slices.SortFunc(answered[:], time.Time.Compare)
-	front := answered[len(answered)-believed(protocol.Council)]
+	front := l.front()
 	for i, calls := range l.underWay {
 		if len(calls) > 0 && front.Sub(calls[0]) > overtakenBy {
 			l.lagsUntil[i] = now.Add(lagLasts)
@@ -54,6 +51,41 @@ func (l *laggards) end(id protocol.NodeID, began time.Time, ordered bool, now ti
 	}
 	place := slices.Index(l.underWay[own], began)
 	l.underWay[own] = slices.Delete(l.underWay[own], place, place+1)
+}
+
+// front returns when the newest call began that an honest authority has surely answered. Byzantine ones can answer a retry at once with an old proof.
+func (l *laggards) front() time.Time {
+	answered := l.answered
+	slices.SortFunc(answered[:], time.Time.Compare)
+	return answered[len(answered)-believed(protocol.Council)]
+}
+
+// waitsWithOthers reports whether a call to one authority is late only as those to an honest other are: none has overtaken it, and they have calls open too.
+func (l *laggards) waitsWithOthers(id protocol.NodeID, began time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	others := 0
+	for i, calls := range l.underWay {
+		if i != id.Index() && len(calls) > 0 {
+			others++
+		}
+	}
+	return others >= believed(protocol.Council) && l.front().Sub(began) <= overtakenBy
+}
+
+// waitForLog keeps a large call of Submit from becoming overdue while the whole group is late, for up to maxTimeout. When the log stalls
+// in a rush, every call under way would otherwise be sent twice, and the shards would have to answer those rows just as they catch up.
+func (p *poll[V]) waitForLog(now time.Time) {
+	if p.busyUntil == nil || p.rows < watchedCall {
+		return
+	}
+	for i := range p.voters {
+		v := &p.voters[i]
+		began := v.unaccounted
+		if !v.due.IsZero() && !v.overdue && !now.Before(v.due) && now.Sub(began) < maxTimeout && p.client.laggards.waitsWithOthers(v.id, began) {
+			v.due = now.Add(lookEvery)
+		}
+	}
 }
 
 // putBack moves the nodes that lag behind the others, and keeps the order otherwise. If more lag than may be faulty, the whole group is uneven, and it moves none.

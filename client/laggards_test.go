@@ -64,3 +64,32 @@ func TestALaggardThatHasAnsweredIsSoonAskedAgain(t *testing.T) {
 		t.Errorf("%v is asked first, and later %v", first.id, then.id)
 	}
 }
+
+func TestALargeCallIsNotSentAgainWhileTheWholeGroupIsLate(t *testing.T) {
+	began := time.Unix(1, 0)
+	for name, c := range map[string]struct {
+		rows, open, overtaking int
+		after                  time.Duration
+		overdue                bool
+	}{
+		"the log stalls":       {rows: watchedCall, open: 3, overtaking: 2, after: time.Second},
+		"for too long":         {rows: watchedCall, open: 6, after: maxTimeout, overdue: true},
+		"others have answered": {rows: watchedCall, open: 6, overtaking: 3, after: time.Second, overdue: true},
+		"only two others wait": {rows: watchedCall, open: 2, after: time.Second, overdue: true},
+		"the call is small":    {rows: watchedCall - 1, open: 6, after: time.Second, overdue: true},
+	} {
+		client, now := new(Client), began.Add(c.after)
+		for id := range protocol.NodeID(1 + c.open) {
+			client.laggards.begin(id, began)
+		}
+		for id := range protocol.NodeID(c.overtaking) {
+			client.laggards.begin(id+1, now)
+			client.laggards.end(id+1, now, true, now)
+		}
+		p := &poll[int]{client: client, rows: c.rows, busyUntil: new(outbox).busy, voters: []voter[int]{{node: &node{id: 0}, due: now, unaccounted: began}}}
+		p.waitForLog(now)
+		if overdue := p.underWay(now) == 0; overdue != c.overdue {
+			t.Errorf("%s: whether the call is overdue is %v", name, overdue)
+		}
+	}
+}

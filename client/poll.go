@@ -167,6 +167,7 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 		now := time.Now()
 		p.forgetRetired()
 		p.stayAway()
+		p.waitForLog(now)
 		p.giveUpOnAbsent(now)
 		for range wanted - p.underWay(now) {
 			v := p.next(now)
