@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the record day's](144-the-record-day-in-full.md) three rushes, acknowledgement p99 was 853, 2,782 and, with faults, 7,260 ms. A node had 58% of its host, so we looked for a serial stage, and for a cost that grows with the rows retained. **We found neither.**
+In [the record day's](144-the-record-day-in-full.md) three rushes, acknowledgement p99 was 853, 2,782 and, with faults, 7,260 ms. A node had 58% of its host, so we looked for a serial stage, and for a cost that grows with the rows retained. **Without faults we found neither.**
 
 - **The mean misled.** By half seconds, with the tunnels, the hosts were 60 to 95% busy. In the second rush one had about 45% in use where another had 70%, for the same rows.
 - **The second rush was one slow host,** and not the index. It was over 80% busy throughout, sent almost nothing for 1.5 s, and went on taking a seventh of the calls.
@@ -64,5 +64,26 @@ A row wrote about 400 bytes of new memory, which a heap with 2 GB of garbage has
 
 That is 11%. `BenchmarkLongDay`, which counts everything and keeps whole trees, gave 1,311, 1,433 and 1,337 ns before, and 1,240, 1,482 and 1,247 after. **The target of 1.8 µs a row on the hosts is missed.**
 No function there has a twentieth of the time. Of 4.8 µs a row, the signed tenth's signatures had 0.4, SHA-256 in lanes 0.4, the index 0.35, and writing batches to fresh pages of the kernel's cache 0.2.
+
+## The next run on 15 hosts, and rows that are sent twice
+
+97a98503 had all of the above. The stages are a row's mean ms at its origin, from the debug log, and leave out the driver's gathering and 30 ms of distance.
+
+| | waits for its turn | is packed and sent | is stored | is ordered and applied | is signed | is covered |
+| --- | --- | --- | --- | --- | --- | --- |
+| floor | 0 | 0 | 30 | 45 | 15 | 30 |
+| outside a rush | 0 | 17 | 35 | 78 | 15 | 29 |
+| the rush, by seconds | 0 to 5 | 4 to 19 | 53 to 89 | 137 to 201 | 17 to 32 | 9 to 21 |
+| its seconds with faults | 0 to 512 | 8 to 35 | 67 to 245 | 342 to 616 | 35 to 324 | 1 to 18 |
+
+Without faults the window no longer bound, and a slow origin's share fell to a fifth of the others' within a second. With faults the log made five blocks a second, and **searching for rows that were already saved took 40% of the shards' time.**
+When the log stalled at the fault, every call under way passed three times its usual time, and the SDK sent them all again. One healthy authority had 61 calls given up. A shard's one thread then read and checked a page for each such row. That was the serial stage, though only after a fault.
+
+| change | its own gain |
+| --- | --- |
+| A large call is not sent again, for up to 3 s, while three other authorities have calls open and none has overtaken it. | Reasoned from those 61: about half a million rows are not sent twice. |
+| A shard keeps its place in the last page that it read for a batch. | `BenchmarkRetained`, side by side: a recent row's retry fell from 5.1, 6.2 and 6.5 µs to 2.6, 2.7 and 1.9, and an old one's from 16 to 17 µs to 8 to 10. Rows in any other order cost what they did. |
+
+One more local run at 60,000 rows a second, with both, had 734 and 1,901 ms, on a host that was slower in every stage. Its record passed.
 
 Matched sides were not worked on.
