@@ -239,3 +239,4 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Timings of version 2](runs/timings-of-version-2.md) | Runs on a quiet host, with the targets met and missed |
 | [Timings with drafts](runs/timings-with-drafts.md) | The gateway, a day beside PostgreSQL, distance, the market's hard days and large books, with the targets met and missed |
 | [Every change and fix, by release](runs/changes-by-release.md) | The full lists that the changelog had |
+| [Reading the manual](runs/reading-the-manual.md) | Ten questions that a model answered as a newcomer, from the manual alone, and the corrections |
