@@ -105,6 +105,7 @@ trap 'tail steps.log >&3' ERR
 set -E
 korvane generate --shape brief --cycles "${1:-288}" --obligations "${2:-40000}" --cycle-ms "${3:-1000}" --workload day
 korvane replay --workload day --record record --data cluster --shards 8
+korvane check --workload day --record record
 rm -rf day record
 for seat in $(seats authority; seats titlenet; seats reserve); do
 	config[$seat]=cluster/$seat/node.toml
