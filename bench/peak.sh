@@ -11,6 +11,7 @@
 #   venues=RATE, signed=RATE, sides=RATE   so many obligations a second for 30 s, sent in that way
 #
 # SEED       the workloads' seed. The default is a fresh one.
+# CYCLES     how many cycles have new trades, in place of the case's own number.
 # KORVANE    the program to measure. The default is built from this checkout.
 # GENERATOR  the program that makes the workloads, for a KORVANE that lacks a shape. The default is KORVANE.
 # REPLAY     further flags for korvane replay, such as "--clients 600".
@@ -49,7 +50,7 @@ for case in "$@"; do
 	rm -rf "$work/workload" "$work/record"
 	# shellcheck disable=SC2086
 	{
-		"${GENERATOR:-$korvane}" generate --workload "$work/workload" --seed "$seed" $make &&
+		"${GENERATOR:-$korvane}" generate --workload "$work/workload" --seed "$seed" $make ${CYCLES:+--cycles $CYCLES} &&
 			"$korvane" replay --workload "$work/workload" --record "$work/record" $play ${REPLAY:-} >"$work/figures" &&
 			"$korvane" check --workload "$work/workload" --record "$work/record"
 	} >"$work/log" 2>&1 || { echo "$case, seed $seed, failed:" && tail -n 8 "$work/log" && exit 1; }

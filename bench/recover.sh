@@ -3,6 +3,9 @@
 #
 #   bench/recover.sh [CYCLES [OBLIGATIONS [CYCLE-MS]]]      by default 288 cycles of 40,000, played at one a second
 #
+# LOST      the groups to recover in turn. The default is "titlenet reserve authority".
+# GENERATE  further flags for korvane generate, such as "--seed 7".
+#
 # The network is a day old, so everything since the genesis is run again: as much as the most that follows a closing state.
 # BenchmarkAge in test/faults shows what the network's age adds to that.
 #
@@ -103,9 +106,11 @@ recover() {
 exec 3>&1 >steps.log 2>&1
 trap 'tail steps.log >&3' ERR
 set -E
-korvane generate --shape brief --cycles "${1:-288}" --obligations "${2:-40000}" --cycle-ms "${3:-1000}" --workload day
-korvane replay --workload day --record record --data cluster --shards 8
+# shellcheck disable=SC2086
+korvane generate --shape brief --cycles "${1:-288}" --obligations "${2:-40000}" --cycle-ms "${3:-1000}" --workload day ${GENERATE:-}
+korvane replay --workload day --record record --data cluster --shards 8 >figures
 korvane check --workload day --record record
+grep -E '^(Time|Ackn|Settled)' figures >&3
 rm -rf day record
 for seat in $(seats authority; seats titlenet; seats reserve); do
 	config[$seat]=cluster/$seat/node.toml
@@ -113,6 +118,6 @@ for seat in $(seats authority; seats titlenet; seats reserve); do
 done
 until korvane roster "${patient[@]}" >roster; do sleep 0.2; done
 settles
-for group in titlenet reserve authority; do recover $group; done
+for group in ${LOST:-titlenet reserve authority}; do recover "$group"; done
 korvane export "${patient[@]}" --history afterwards
 korvane audit "${genesis[@]}" --history afterwards | grep -E '^(PASSED|Obligations)' >&3
