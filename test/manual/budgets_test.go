@@ -28,13 +28,13 @@ var ceilings = map[string]int{
 	"docs/members/GATEWAY.md":      2_100,
 	"docs/members/GUIDE.md":        2_500,
 	"docs/members/ISO20022.md":     1_800,
-	"docs/operators/CAPACITY.md":   3_600,
+	"docs/operators/CAPACITY.md":   1_900,
 	"docs/operators/DEFAULT.md":    600,
 	"docs/operators/GOVERNANCE.md": 1_000,
 	"docs/operators/MONITORING.md": 900,
 	"docs/operators/RECOVERY.md":   1_500,
 	"docs/operators/RUNBOOK.md":    2_800,
-	"docs/operators/WORKERS.md":    800,
+	"docs/operators/WORKERS.md":    550,
 }
 
 func TestEachPageKeepsToItsBudget(t *testing.T) {
