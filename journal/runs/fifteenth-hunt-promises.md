@@ -1,7 +1,7 @@
 # A fifteenth hunt: coupons, credit, two hosts and recoveries
 
 A model that wrote none of this code used it through the commands and the gateway's JSON, on 15 real nodes. It recorded every call, and held the record against the members' statements and the audit.
-All runs had six cores of a host whose load was about 60, so no time counts. The scripts were not kept.
+All runs had six cores of a host whose load was between 50 and 140, so no time counts. The scripts were not kept.
 
 It found [one wrong answer](../bugs/holders-from-a-gap.md), beyond the fault budget, and [one mistake of the judge](13-changed-tests.md#a-knock-on-from-a-hold-and-a-cap-on-a-thin-lines-excuse). Nobody was paid twice, or lost cash or bonds.
 
@@ -35,6 +35,10 @@ Nodes were killed or paused, up to all 15 at once. Gateways were killed, paused,
 | with the fix | No faults: a coupon whose agent moves to another firm halfway. Offers of credit that are on hold, shaped, over an overdue loan, after a default, and over the daily sum. | Kept |
 | 595e46c8 | Simulated: 12 seeds with thin lines from 63266311, to measure backlogs | Kept |
 | with accounts in disasters | Simulated: 22 disaster seeds from 1000008, and 12 of that range again after the fix. Eight of those had an account. | Kept |
+| cfb543ed | Simulated: CI's seeds, and 14 new ones with thin lines and the capped excuse | Kept |
+| cfb543ed | `TestShortRun` | **Did not end** within the seven minutes that we gave it. Its record had passed, and it was judging the doctored copies. |
+| 32d7fe4a | Storm 5: 19 coupons, 40 loans, 32 repos, 180 payments | Kept. At most 997.20 was lent. |
+| 35774705 | The first run's market again, with 100 s of faults | Kept |
 
 ## What is still not checked
 
