@@ -16,7 +16,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// An audit of version 1 repeats every search, one of version 3 repeats a search that blames its budget, and a node repeats those
+// An audit of version 1 repeats every search, one of a later version repeats a search that blames its budget, and a node repeats those
 // in its log. So netting must choose for each released version exactly as that release did, down to the count of its steps.
 // Each line of testdata/netting.txt has the digest that the release's own code gave. The books are drawn here, in
 // whole numbers, so that no change to a generator can alter them.
@@ -52,7 +52,7 @@ func wantOldDigests(t *testing.T, markets map[string]oldMarket) {
 	text, err := os.ReadFile("testdata/netting.txt")
 	must(t, err)
 	for name, market := range markets {
-		for version := 1; version <= 3; version++ {
+		for version := 1; version <= 4; version++ {
 			t.Run(fmt.Sprint(name, "/", version), func(t *testing.T) {
 				t.Parallel()
 				line := fmt.Sprintf("%s %d %s", name, version, market.play(version))
@@ -96,6 +96,7 @@ func (m oldMarket) play(version int) string {
 		request.Bounded = version >= 3
 		request.Fairer = version >= 3
 		request.Thrifty = version >= 3 && m.thrifty
+		request.Prompt = version >= 4
 		request.Pressing = len(carried) / 3
 		tally, size := netting.NewTally(m.limits, carried), len(carried)+len(fresh)
 		for i := 0; version >= 2 && i < m.drafts; i++ {
