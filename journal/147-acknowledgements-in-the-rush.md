@@ -67,7 +67,14 @@ No function there has a twentieth of the time. Of 4.8 µs a row, the signed tent
 
 ## The next run on 15 hosts, and rows that are sent twice
 
-97a98503 had all of the above. The stages are a row's mean ms at its origin, from the debug log, and leave out the driver's gathering and 30 ms of distance.
+97a98503 had all of the above, and the same day's changes to the tally and the log. Each run was made once, with three cycles. **Both targets are missed.**
+
+| acknowledgement p50 and p99, ms | 7cff1bcd | 97a98503 | target for p99 |
+| --- | --- | --- | --- |
+| the rush | 535, 1,719 | 443, 839 | 500 |
+| the rush with faults | 4,610, 9,467 | 2,545, 6,632 | 1,500 |
+
+The stages are a row's mean ms at its origin, from the debug log, and leave out the driver's gathering and 30 ms of distance.
 
 | | waits for its turn | is packed and sent | is stored | is ordered and applied | is signed | is covered |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -84,6 +91,6 @@ When the log stalled at the fault, every call under way passed three times its u
 | A large call is not sent again, for up to 3 s, while three other authorities have calls open and none has overtaken it. | Reasoned from those 61: about half a million rows are not sent twice. |
 | A shard keeps its place in the last page that it read for a batch. | `BenchmarkRetained`, side by side: a recent row's retry fell from 5.1, 6.2 and 6.5 µs to 2.6, 2.7 and 1.9, and an old one's from 16 to 17 µs to 8 to 10. Rows in any other order cost what they did. |
 
-One more local run at 60,000 rows a second, with both, had 734 and 1,901 ms, on a host that was slower in every stage. Its record passed.
+Those two came after that run. One more local run at 60,000 rows a second, with both, had 734 and 1,901 ms, on a host that was slower in every stage. Its record passed.
 
 Matched sides were not worked on.
