@@ -27,6 +27,13 @@ These are three alternating pairs, on six cores of a host whose load was near 90
 | from the cut to the proposal, with 700,000 late rows | 276, 252, 254 (884 to 994) | 171, 172, 191 (699 to 784) |
 | the same in a plain cycle | 153, 154, 166 (577 to 607) | 114, 116, 131 (438 to 504) |
 
+`BenchmarkCutToFinality/30M` ran once on each, on those cores. **Both its targets are missed.** The later run had other work on the ledgers, and a load of 110 in place of 50, under which its drafts took up to a quarter longer.
+
+| path, ms | 595e46c8 | after | target |
+| --- | --- | --- | --- |
+| 120,000 late rows | 237 | 233 | 190 |
+| a rush | 486 | 391 | 240 |
+
 ## Each change
 
 These are single runs, in ms. The mend is that of 2.3 million rows, and the cut that after the rush.
@@ -72,7 +79,8 @@ With faults the median was **worse**. We did not find why, though the log made o
 - The tally does not go on beside a mend. Both change the same accounts, so only the mandates could be judged meanwhile.
 - A strained host still calls for a stage. Without the one in mid-rush, the lock would carry about twice the legs. That trade was not measured.
 - Copying the failures and hashing their tree take half of a plain cut. Only a list that is made after the proposal would remove the first.
-- The worst books of [140](140-a-fixed-most-for-every-stage.md) were not worked on.
+- The worst books of [140](140-a-fixed-most-for-every-stage.md) were not worked on. At 4.2 million, on six cores at a load of 120, an attempt takes 18 to 19 s with no funds, 19 to 23 s with cash at half of need, and 26 to 30 s if those are urgent.
+  With no funds, 595e46c8 took 17 to 18 s, and 33 to 36 processor seconds beside 36 to 40 now. That is one pair, so we cannot say whether the difference is real.
 
 ## A run that failed
 
