@@ -18,7 +18,7 @@ The cause was the way in which pages had grown. Each fix added a clause to a pro
 
 ## What was done
 
-The pages other than CAPACITY.md and WORKERS.md went from 43,450 words to about 23,000, and the rulebook from 13,000 to 5,300. Every rule keeps its label. The limits of the design are numbered too.
+The pages other than CAPACITY.md and WORKERS.md went from 43,450 words to about 23,600, and the rulebook from 13,000 to 5,400. Every rule keeps its label. The limits of the design are numbered too.
 
 About 7,000 words were moved and not cut:
 

@@ -164,7 +164,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [146 From the netted cycle to finality](146-from-the-netted-cycle-to-finality.md) | Skip a proposer that owes a vote, order both receipts in one block, and prepare a long lock while it is ordered | Accusing a proposer whose turn ran out; looking balances up in advance (reasoned) | Each step on 15 hosts, whose clocks had drifted | ea03621c |
 | [145 From the cut to the netted book](145-a-quicker-close.md) | Store rows while the lanes post, and share a repair's passes among the cores | Copies of the rows for each lane; padded assets | A rush is tallied in half the time, and its cut takes 172 ms in place of 254 | 0cdd7e67 |
 | [147 Acknowledgements in the rush](147-acknowledgements-in-the-rush.md) | Venues' rows get twice the time for 10 s, the SDK steers past an authority that is overtaken, and batches are hashed in pooled memory | A deep window for good; a laggard that refuses calls (reasoned) | In a model with a slow log, a rush waits 0.6 s and not 4.5 | b4589381 |
-| [149 A manual for a bank](149-a-manual-for-a-bank.md) | Rewrite each page for its reader, and move rare cases to the help and the packages' READMEs | Starting from 0579c5ac's pages, and a second, longer rulebook | From 43,450 words to 23,000, with every rule's label kept | this entry's |
+| [149 A manual for a bank](149-a-manual-for-a-bank.md) | Rewrite each page for its reader, and move rare cases to the help and the packages' READMEs | Starting from 0579c5ac's pages, and a second, longer rulebook | From 43,450 words to 23,600, with every rule's label kept | this entry's |
 | [148 Gateways after a recovery](148-gateways-after-a-recovery.md) | Lock a folder until two persons vouch for it, unless its lone gateway has run throughout | Closing only what waits; signing only stops; a cut that waits for a shard (all reasoned) | In a drill on real processes a backup approved what was declined, and now cannot | |
 | [150 A shorter specification](150-a-shorter-specification.md) | Keep version 4's bytes and replicated rules, put notes beside their packages, and generate the calls from the schema | Shorter sentences; generating the changes and the reasons (reasoned) | From 36,947 words to 18,852: 11,700 moved and 6,400 deleted | cc495df6 |
 
