@@ -19,4 +19,5 @@ A gateway goes on by itself if it has run through the recovery, and has seen no 
 ## What stays
 
 - A running gateway is cut off from the council, a copy that it has never seen takes over, and the recovery loses every seal of that copy. The first gateway then takes itself for the only one. It cannot tell its own absence from the council's, so the only cure is to lock every gateway after each recovery. `TestAGatewayThatWasCutOffIsLockedThoughItNeverSawTheOtherHost` is expected to fail.
+- No cut is needed if the council is lost within the 2 s in which a gateway would notice another host's first call. In a drill on real processes, the standby declined a side just before the loss, and the first host went on unaided in 2 runs of 3. It could approve the side, and the standby was locked with no `--latest`.
 - A backup from before its folder's first seal passes for a new folder, if the recovery has lost all that folder's seals.
