@@ -229,6 +229,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [A thirteenth hunt: members](runs/thirteenth-hunt-members.md) | Repos, funding, the feed, downloads and ISO 20022, on real processes |
 | [A fourteenth hunt](runs/fourteenth-hunt.md) | Coupons, redemptions, parts of reservations, defaults and forward sides, on real processes and in stories |
 | [A fifteenth hunt: the promises](runs/fifteenth-hunt-promises.md) | Coupons, credit, two gateway hosts and recoveries with accounts, on real processes under faults |
+| [A fifteenth hunt](runs/fifteenth-hunt.md) | Parallel netting, reused buffers and gateways after a recovery, on real processes, and a second reading of changed tests |
 | [A fourteenth hunt: the gateway](runs/fourteenth-hunt-gateway.md) | Its journal, archive, client accounts and credit, with restores, kills and two hosts |
 | [The first full run of version 4](runs/first-full-run-of-version-4.md) | Each failure on an overloaded host, and the bug that one of them showed |
 | [Full runs after the fixes](runs/full-runs-after-the-fixes.md) | Each test that failed in them, with its cause, and the tests that are run by hand |

@@ -590,7 +590,7 @@ The three repairs of 1025a99e had a second reader: each only adds a demand or a 
 ## Two hosts' rows
 
 The gateway's `sameLog` compared two folders table by table, while either could still prune its retries by itself. `TestWhatAHostTookInAnOutageFollowsTheOthers` so failed in 2 of 192 runs on busy cores.
-It now reads each folder at one moment, and compares the same tables once both are at the same change, which they must reach. None of 480 runs then failed. It has yet to have a second reader.
+It now reads each folder at one moment, and compares the same tables once both are at the same change, which they must reach. None of 480 runs then failed. [Its second reader](fifteenth-hunt.md#changed-tests) found it stricter.
 
 be96bc8b and 3c312f73 had a second reader too. The first compares the same tables, once both folders are at one change. The second allows `NOT_SEALED` only to one added repeat, and keeps every old demand.
 
@@ -618,7 +618,7 @@ The same reader found the model of forward sides in 9d1e5740 stricter than befor
 `TestWritingIsNotPutOffUntilTheCutoffOfACycleThatWasCutEarly` bounds the wait of a checkpoint by the design's own most, which rose from 14 to 20 s. A new test beside it pins both ends of that stretch.
 ## The gateway's intent test has its three faults back
 
-`TestAGatewayKeepsToTheFirmsIntent` keeps its seed, deal, stories and judge. It has yet to have a second reader.
+`TestAGatewayKeepsToTheFirmsIntent` keeps its seed, deal, stories and judge. [Its second reader](fifteenth-hunt.md#changed-tests) found it stricter.
 
 - Before each restore, every word is said to a copy of the backup that cannot catch up, and must get `FOLDER_LOCKED`.
 - A round without the council comes before each restore, and must leave words in doubt. Those are no longer repeated first: they are lost with both disks, and said again in order afterwards. The second restore puts back a backup that has such words.
@@ -630,7 +630,7 @@ The gateway's `sameLog` leaves out the new table `doubt`, which like `lock` is e
 ## A knock-on from a hold, and a cap on a thin line's excuse
 
 The independent judge wanted every knock-on to be of an asset that a trade which was *left out* would have brought. [A real run](fifteenth-hunt-promises.md) had a member that was short only because its counterparty held a delivery.
-The council counts that as a knock-on on purpose, and promise 11 agrees. The rule now also takes a trade that was due and that only the counterparty held. The member's own hold is still no excuse. That is looser, and has yet to have a second reader.
+The council counts that as a knock-on on purpose, and promise 11 agrees. The rule now also takes a trade that was due and that only the counterparty held. The member's own hold is still no excuse. That is looser, and [its second reader](fifteenth-hunt.md#changed-tests) agrees with it.
 
 A thin line's backlog now excuses only as long as 1 MiB takes on that line. In 12 seeds, honest nodes left at most 420 KB. That is stricter.
 The disaster seeds that leave 8 when divided by 16 now also move a client account. No seed that CI played is among them.
