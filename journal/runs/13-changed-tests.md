@@ -590,7 +590,7 @@ The three repairs of 1025a99e had a second reader: each only adds a demand or a 
 ## Two hosts' rows
 
 The gateway's `sameLog` compared two folders table by table, while either could still prune its retries by itself. `TestWhatAHostTookInAnOutageFollowsTheOthers` so failed in 2 of 192 runs on busy cores.
-It now reads each folder at one moment, and compares the same tables once both are at the same change, which they must reach. None of 480 runs then failed. [Its second reader](fifteenth-hunt.md#changed-tests) found it stricter.
+It now reads each folder at one moment, and compares the same tables once both are at the same change, which they must reach. None of 480 runs then failed. It has yet to have a second reader.
 
 be96bc8b and 3c312f73 had a second reader too. The first compares the same tables, once both folders are at one change. The second allows `NOT_SEALED` only to one added repeat, and keeps every old demand.
 

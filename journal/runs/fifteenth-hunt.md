@@ -16,7 +16,7 @@ Every record passed `korvane check`, and every history its audit. All but the fo
 | as released | 500,000, contested | two leaders killed, and a pause | Three drafts, and locks of 150,000 legs. |
 | small | 3,000, messy | 13, of all kinds | Workers, sides, parts, feeds and eight clients. |
 | small, `-race` | 1,200, messy | 8 | It was too slow for any draft. |
-| small, `-race` | 4,000, four runs | two in each | Three sent every lock of over 4 KB in fragments. Two logged mends, and had none, probably because a shard hands over 1,024 rows at least. |
+| small, `-race` | 4,000, four runs | two in each | Three sent every lock of over 4 KB in fragments. Two had the debug log on, and it shows no mend, probably because a shard hands over 1,024 rows at least. |
 | small, `-race` | 12,000, contested | a kill | 11 mends. Only this run is known to have had any. |
 
 Two more runs were refused for our own flags, since dated workloads take neither the shape `messy` nor a history. No dated trade was played.
