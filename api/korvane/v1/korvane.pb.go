@@ -1985,8 +1985,9 @@ type Shortfall struct {
 	// member rule it is what the account was short by when its member was excluded, and that account may be in any asset of either party. It goes
 	// by the balances to which the attempt was fitted, so a later withdrawal can make it too low.
 	Lacked uint64 `protobuf:"varint,3,opt,name=lacked,proto3" json:"lacked,omitempty"`
-	// The member is not at fault: it would have had enough if the others had paid and delivered all that the cycle tried. Otherwise it is a root
-	// cause. What a member loses through its own root cause counts as its own, and so does a withdrawal before the lock. Each cycle is judged by
+	// The member is not at fault: it would have had enough if the others had paid and delivered all that the cycle tried, and every due
+	// obligation that only its counterparty holds. Otherwise it is a root cause.
+	// What a member loses through its own root cause counts as its own, and so does a withdrawal before the lock. Each cycle is judged by
 	// itself, so a member must fund the gap once the trade that it relied on has been rejected or cancelled.
 	KnockOn       bool `protobuf:"varint,4,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
 	unknownFields protoimpl.UnknownFields

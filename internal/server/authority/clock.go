@@ -24,7 +24,7 @@ const (
 	// usualLead is the least in a cycle ten times as long, so that a busy host seldom makes the answers late.
 	usualLead = 150 * time.Millisecond
 	// maxHold is the longest that intake gives way, to an attempt's receipts. It gives way to a cut for half as long again.
-	// Both grow with the distance, by five round trips at most.
+	// Both grow with the distance, by five round trips at most. If an attempt's first receipt comes late, the second gets half as long again.
 	maxHold = 100 * time.Millisecond
 	// tripsToReceipts allows for the way to a ledger and back, and for a block among replicas that are as far apart.
 	tripsToReceipts = 3
