@@ -634,3 +634,8 @@ The council counts that as a knock-on on purpose, and promise 11 agrees. The rul
 
 A thin line's backlog now excuses only as long as 1 MiB takes on that line. In 12 seeds, honest nodes left at most 420 KB. That is stricter.
 The disaster seeds that leave 8 when divided by 16 now also move a client account. No seed that CI played is among them.
+
+## A backlog amid junk
+
+`TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` failed once at a load of 340. The replica had caught up after 4.5 s, but 77 cycles of 1 s were overdue, and each took 1.1 s on that host.
+The test is unchanged. `test/long` now runs it before the other clusters start, beside the console's two. Side by side at a load of 200 to 300, it needed 24 to 37 of its 60 s at 6f0eb9ec, and 23 to 35 at 595e46c8.
