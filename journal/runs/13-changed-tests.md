@@ -639,3 +639,4 @@ The disaster seeds that leave 8 when divided by 16 now also move a client accoun
 
 `TestJunkCannotKeepAReplicaThatRestartsFromCatchingUp` failed once at a load of 340. The replica had caught up after 4.5 s, but 77 cycles of 1 s were overdue, and each took 1.1 s on that host.
 The test is unchanged. `test/long` now runs it before the other clusters start, beside the console's two. Side by side at a load of 200 to 300, it needed 24 to 37 of its 60 s at 6f0eb9ec, and 23 to 35 at 595e46c8.
+`TestChangesOfMembersAndSecurities` failed in the same minutes. Its cycles of 250 ms kept settling, but fell a minute behind, and its five minutes ran out. It too is unchanged, and now runs first.
