@@ -1,5 +1,7 @@
 # 144. The close of a record day, in full
 
+**The hosts' clocks had drifted apart in these runs,** which added up to 0.2 s to finality. [153](153-the-record-day-again.md) has a run with the clocks in step.
+
 ## The question
 
 Do 15 hosts of 8 cores, 30 ms apart, make six cycles of 30 million final within 0.5 s, and acknowledge 99 in 100 rows of a rush within 0.5 s? And within 1.5 s when three nodes die in the last rush, while a fourth stutters?

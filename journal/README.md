@@ -167,6 +167,7 @@ The commit is the one that brought the choice in. There is no entry 70.
 | [149 A manual for a bank](149-a-manual-for-a-bank.md) | Rewrite each page for its reader, and move rare cases to the help and the packages' READMEs | Starting from 0579c5ac's pages, and a second, longer rulebook | From 43,450 words to 23,600, with every rule's label kept | this entry's |
 | [148 Gateways after a recovery](148-gateways-after-a-recovery.md) | Lock a folder until two persons vouch for it, unless its lone gateway has run throughout | Closing only what waits; signing only stops; a cut that waits for a shard (all reasoned) | In a drill on real processes a backup approved what was declined, and now cannot | |
 | [150 A shorter specification](150-a-shorter-specification.md) | Keep version 4's bytes and replicated rules, put notes beside their packages, and generate the calls from the schema | Shorter sentences; generating the changes and the reasons (reasoned) | From 36,947 words to 18,852: 11,700 moved and 6,400 deleted | cc495df6 |
+| [153 The close of a record day, again](153-the-record-day-again.md) | Keep the hosts' clocks in step | Checkpoints that wait longer, which gained nothing | The target's second run on 15 hosts | 6f0eb9ec |
 
 ## Bugs
 
