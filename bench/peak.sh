@@ -25,13 +25,13 @@ korvane=${KORVANE:-$work/korvane}
 
 # choose sets the flags with which a case is made and played.
 choose() {
-	local steady="--cycle-ms 5000 --cycles 6 --obligations"
+	local steady="--cycle-ms 5000 --cycles ${CYCLES:-6} --obligations"
 	case $1 in
-	calm) make="--cycle-ms 2000 --cycles 8" play="" ;;
-	calm-rtt) make="--cycle-ms 2000 --cycles 8" play="--rtt 30ms" ;;
-	crossing) make="--shape crossing --obligations 1000000 --cycle-ms 20000 --cycles 4" play="--rtt 30ms --venues 0.9 --shards 4" ;;
-	syndicate) make="--shape syndicate --obligations 600000 --cycle-ms 10000 --cycles 4" play="--rtt 30ms --venues 0.9 --shards 4" ;;
-	rush) make="--shape close --members 6000 --securities 100000 --skew 1.28 --obligations 3000000 --cycle-ms 60000 --cycles 4" play="--rtt 30ms --venues 0.9 --mandate-limit 1000000000000000000 --shards 4" ;;
+	calm) make="--cycle-ms 2000 --cycles ${CYCLES:-8}" play="" ;;
+	calm-rtt) make="--cycle-ms 2000 --cycles ${CYCLES:-8}" play="--rtt 30ms" ;;
+	crossing) make="--shape crossing --obligations 1000000 --cycle-ms 20000 --cycles ${CYCLES:-4}" play="--rtt 30ms --venues 0.9 --shards 4" ;;
+	syndicate) make="--shape syndicate --obligations 600000 --cycle-ms 10000 --cycles ${CYCLES:-4}" play="--rtt 30ms --venues 0.9 --shards 4" ;;
+	rush) make="--shape close --members 6000 --securities 100000 --skew 1.28 --obligations 3000000 --cycle-ms 60000 --cycles ${CYCLES:-4}" play="--rtt 30ms --venues 0.9 --mandate-limit 1000000000000000000 --shards 4" ;;
 	venues=*) make="$steady $((5 * ${1#*=}))" play="--venues 1 --shards 4" ;;
 	signed=*) make="$steady $((5 * ${1#*=}))" play="--shards 4" ;;
 	sides=*) make="$steady $((5 * ${1#*=}))" play="--one-sided 1 --shards 4" ;;
@@ -50,7 +50,7 @@ for case in "$@"; do
 	rm -rf "$work/workload" "$work/record"
 	# shellcheck disable=SC2086
 	{
-		"${GENERATOR:-$korvane}" generate --workload "$work/workload" --seed "$seed" $make ${CYCLES:+--cycles $CYCLES} &&
+		"${GENERATOR:-$korvane}" generate --workload "$work/workload" --seed "$seed" $make &&
 			"$korvane" replay --workload "$work/workload" --record "$work/record" $play ${REPLAY:-} >"$work/figures" &&
 			"$korvane" check --workload "$work/workload" --record "$work/record"
 	} >"$work/log" 2>&1 || { echo "$case, seed $seed, failed:" && tail -n 8 "$work/log" && exit 1; }
