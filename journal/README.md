@@ -242,5 +242,6 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Performance of version 1](runs/performance-of-version-1.md) | The manual's figures until 68e3ceba: beside PostgreSQL, against the targets, on 15 hosts, and at a million a second |
 | [Timings of version 2](runs/timings-of-version-2.md) | Runs on a quiet host, with the targets met and missed |
 | [Timings with drafts](runs/timings-with-drafts.md) | The gateway, a day beside PostgreSQL, distance, the market's hard days and large books, with the targets met and missed |
+| [151 The last timings](151-the-last-timings.md) | Version 4 beside 68e3ceba, b46afb6 and PostgreSQL; T+1, sustained rates and recoveries at full volume; and the runs that failed |
 | [Every change and fix, by release](runs/changes-by-release.md) | The full lists that the changelog had |
 | [Reading the manual](runs/reading-the-manual.md) | Ten questions that a model answered as a newcomer, from the manual alone, and the corrections |
