@@ -75,3 +75,4 @@ These times are from the nodes' logs, in ms after the cut-off.
 ## A CI run that failed
 
 It ran at 068bb926, beside other clusters, at a load of up to 340. Two tests fell behind their cycles, and [now run before the crowd](runs/13-changed-tests.md#a-backlog-amid-junk).
+Every other stage passed, in 53 minutes. On a free host we then repeated the run of `test/independent` that [had failed](145-a-quicker-close.md#a-run-that-failed) on six busy cores, with the same seed. It broke no promise.
